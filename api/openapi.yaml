@@ -55,6 +55,7 @@ openapiOptions:
     - {method: escrowdb.v1.Ledger.CreateTransaction, option: *write}
     - {method: escrowdb.v1.Ledger.FreezeAccount, option: *write}
     - {method: escrowdb.v1.Ledger.UnfreezeAccount, option: *write}
+    - {method: escrowdb.v1.Ledger.CloseAccount, option: *write}
     - {method: escrowdb.v1.Ledger.GetHold, option: *read}
     - {method: escrowdb.v1.Ledger.ListHolds, option: *read}
     - {method: escrowdb.v1.Ledger.ListRefunds, option: *read}

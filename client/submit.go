@@ -185,6 +185,8 @@ func (c *Client) assignID(request *pb.Operation, now time.Time) (accountID, writ
 		accountID, paymentID = request.GetFreezeAccount().GetAccountId(), &request.GetFreezeAccount().Id
 	case request.GetUnfreezeAccount() != nil:
 		accountID, paymentID = request.GetUnfreezeAccount().GetAccountId(), &request.GetUnfreezeAccount().Id
+	case request.GetCloseAccount() != nil:
+		accountID, paymentID = request.GetCloseAccount().GetAccountId(), &request.GetCloseAccount().Id
 	case request.GetSetRightsRegions() != nil:
 		accountID, paymentID = request.GetSetRightsRegions().GetAccountId(), &request.GetSetRightsRegions().Id
 	case request.GetCreateAccount() != nil:

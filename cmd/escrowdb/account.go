@@ -16,11 +16,11 @@ import (
 )
 
 func newAccountCommand() *cobra.Command {
-	command := newParentCommand("account", "Open, read and freeze accounts")
+	command := newParentCommand("account", "Open, read, freeze and close accounts")
 	command.AddCommand(newAccountCreateCommand(), newAccountGetCommand(), newAccountEntriesCommand(), newAccountHintCommand())
 	command.AddCommand(
 		newStatementCommand(), newBalanceCommand(),
-		newFreezeCommand(), newUnfreezeCommand(), newRightsRegionsCommand(),
+		newFreezeCommand(), newUnfreezeCommand(), newCloseCommand(), newRightsRegionsCommand(),
 	)
 	return command
 }
@@ -120,7 +120,7 @@ func newAccountGetCommand() *cobra.Command {
 }
 
 func buildAccountTables(accounts ...*pb.Account) []outputTable {
-	return append([]outputTable{buildAccountTable(accounts...), buildFreezeTable(accounts...)}, buildPlacementTables(accounts...)...)
+	return append([]outputTable{buildAccountTable(accounts...), buildFreezeTable(accounts...), buildClosureTable(accounts...)}, buildPlacementTables(accounts...)...)
 }
 
 func buildAccountTable(accounts ...*pb.Account) outputTable {
@@ -132,6 +132,9 @@ func buildAccountTable(accounts ...*pb.Account) outputTable {
 		}
 		if account.GetFrozen() {
 			rights = append(rights, "(frozen)")
+		}
+		if account.GetClosure() != nil {
+			rights = append(rights, "(closed)")
 		}
 		table.addRow(account.GetId(), account.GetCurrency(), account.GetBalance(), account.GetHeld(), account.GetAvailable(),
 			strings.Join(rights, " "))

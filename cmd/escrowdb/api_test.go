@@ -67,6 +67,7 @@ func TestWriteCommandsSelectRegionAndRequest(t *testing.T) {
 		{"hold void us.a eu.h", "eu", `"void_hold":{"account_id":"us.a","hold_id":"eu.h","id":"eu.`},
 		{"refund us.b us.a eu.p 5 --id eu.r", "eu", `"account_id":"us.b","id":"eu.r","payer":"us.a","payment_id":"eu.p","amount":"5"`},
 		{"account freeze us.a", "us", `"freeze_account":{"account_id":"us.a","id":"us.`},
+		{"account close us.a --successor eu.b", "us", `"successor":"eu.b"`},
 		{"account unfreeze us.a", "us", `"unfreeze_account":{"account_id":"us.a","id":"us.`},
 		{"account unfreeze us.a --freeze-id eu.f", "us", `"freeze_id":"eu.f"`},
 		{"deposit eu.a 5", "eu", `"deposit":{"account_id":"eu.a","id":"eu.`},

@@ -105,7 +105,7 @@ func (f *apiFlags) runWithClient(id string, run func(*client.Client) error) erro
 		return err
 	}
 	owner, name := ids.Split(id)
-	if err := ids.ValidateName(name); err != nil {
+	if err := ids.ValidateName(name); err != nil && !ids.IsForwardingName(name) {
 		return fmt.Errorf("ID %q: %w", id, err)
 	}
 	owner = cmp.Or(endpoints.Successors[owner], owner)

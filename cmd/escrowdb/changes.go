@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -85,7 +86,7 @@ func (f *apiFlags) printChanges(command *cobra.Command, page *pb.ListChangesResp
 			heldChange = change.GetHeldChange()
 		}
 		table.addRow(formatTimestamp(change.GetTime()), change.GetAccountId(), change.GetId(), change.GetKind(), change.GetAmount(),
-			formatPayees(change.GetPayees()), change.GetRelatedId(), change.GetReleased(), formatTimestamp(change.GetExpireTime()), heldChange,
+			cmp.Or(change.GetSuccessor(), formatPayees(change.GetPayees())), change.GetRelatedId(), change.GetReleased(), formatTimestamp(change.GetExpireTime()), heldChange,
 			formatTokenNames(change))
 	}
 	return f.printOutput(command.OutOrStdout(), nil, table)

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+
 	"github.com/spf13/cobra"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -34,7 +36,7 @@ func newPaymentCommand() *cobra.Command {
 					limit = payment.GetAmountLimit()
 				}
 				table.addRow(payment.GetId(), payment.GetStatus(), formatReason(payment.GetReason()), payment.GetKind(),
-					payment.GetAmount(), formatPayees(payment.GetPayees()), formatTimestamp(payment.GetTime()), formatTokenNames(payment), limit)
+					payment.GetAmount(), cmp.Or(payment.GetSuccessor(), formatPayees(payment.GetPayees())), formatTimestamp(payment.GetTime()), formatTokenNames(payment), limit)
 				return flags.printOutput(command.OutOrStdout(), apiJSON{payment}, table, buildLegTable(payment.GetTransaction()))
 			})
 		},

@@ -39,7 +39,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"node/httpio",
 		"replica",
 		"shard coordinator",
-		"shard/admission shard/archiving shard/barrier shard/borrow shard/credit shard/forward shard/payeetable shard/query shard/transaction replication",
+		"shard/admission shard/archiving shard/barrier shard/borrow shard/closure shard/credit shard/forward shard/payeetable shard/query shard/transaction replication",
 		"link hub relay router shard/call proposal",
 		"outbox turn",
 		"storage/diskrepair raftgroup recreation restorepoint rights withdrawal witness",

@@ -10,6 +10,9 @@ func (r *Request) IsFreezeChange() bool {
 	return r.Operation == Operation_FREEZE || r.Operation == Operation_UNFREEZE
 }
 
+// ListsRegions reports whether the confirmation of the request waits for the regions to apply it, and lists those that have.
+func (r *Request) ListsRegions() bool { return r.IsFreezeChange() || r.Operation == Operation_CLOSE }
+
 // EnsureTerms returns Terms, which it allocates if the request has none.
 func (r *Request) EnsureTerms() *Terms {
 	if r.Terms == nil {
@@ -20,7 +23,7 @@ func (r *Request) EnsureTerms() *Terms {
 
 // RecordsTokenName reports whether the ledger stores who made the request.
 func (r *Request) RecordsTokenName() bool {
-	return r.Operation == Operation_OPEN || r.Operation == Operation_DEPOSIT || r.Operation == Operation_SET_RIGHTS_REGIONS || r.IsFreezeChange()
+	return r.Operation == Operation_OPEN || r.Operation == Operation_DEPOSIT || r.Operation == Operation_SET_RIGHTS_REGIONS || r.ListsRegions()
 }
 
 // SetTokenName names the API token that authenticated the request, if RecordsTokenName.

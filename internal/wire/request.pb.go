@@ -63,6 +63,8 @@ const (
 	// account, payment_id, and for UNFREEZE optionally terms.related_id; both return regions and lifted_freeze_ids.
 	Operation_FREEZE   Operation = 15
 	Operation_UNFREEZE Operation = 16
+	// account, payment_id, payees (the successor, without an amount); returns regions. Cluster version 6.
+	Operation_CLOSE Operation = 120
 	// account, terms.related_id; returns hold.
 	Operation_GET_HOLD Operation = 17
 	// account, statement, page_size (0 for balances only), newest_first; returns statement.
@@ -108,6 +110,8 @@ const (
 	Operation_RELEASE_RESERVATION Operation = 92
 	// account (the first payer), terms.reservation.id; returns reservation if a decision may still use it.
 	Operation_CHECK_RESERVATION Operation = 93
+	// account; returns payee with its closure, linearizably. Cluster version 6.
+	Operation_RESOLVE_SUCCESSOR Operation = 121
 )
 
 // Enum value maps for Operation.
@@ -132,6 +136,7 @@ var (
 		14:  "REFUND",
 		15:  "FREEZE",
 		16:  "UNFREEZE",
+		120: "CLOSE",
 		17:  "GET_HOLD",
 		18:  "GET_STATEMENT",
 		19:  "LIST_CHANGES",
@@ -154,6 +159,7 @@ var (
 		91:  "RESERVE",
 		92:  "RELEASE_RESERVATION",
 		93:  "CHECK_RESERVATION",
+		121: "RESOLVE_SUCCESSOR",
 	}
 	Operation_value = map[string]int32{
 		"UNSPECIFIED":         0,
@@ -175,6 +181,7 @@ var (
 		"REFUND":              14,
 		"FREEZE":              15,
 		"UNFREEZE":            16,
+		"CLOSE":               120,
 		"GET_HOLD":            17,
 		"GET_STATEMENT":       18,
 		"LIST_CHANGES":        19,
@@ -197,6 +204,7 @@ var (
 		"RESERVE":             91,
 		"RELEASE_RESERVATION": 92,
 		"CHECK_RESERVATION":   93,
+		"RESOLVE_SUCCESSOR":   121,
 	}
 )
 
@@ -697,6 +705,7 @@ type Replay struct {
 	ReturningAmount  int64               `protobuf:"varint,16,opt,name=returning_amount,json=returningAmount,proto3" json:"returning_amount,omitempty"`
 	IsSummarized     bool                `protobuf:"varint,17,opt,name=is_summarized,json=isSummarized,proto3" json:"is_summarized,omitempty"`
 	ReturningAmounts map[string]int64    `protobuf:"bytes,90,rep,name=returning_amounts,json=returningAmounts,proto3" json:"returning_amounts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ShareForwarding  *v1.ShareForwarding `protobuf:"bytes,120,opt,name=share_forwarding,json=shareForwarding,proto3" json:"share_forwarding,omitempty"`
 	TokenName        string              `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -826,6 +835,13 @@ func (x *Replay) GetIsSummarized() bool {
 func (x *Replay) GetReturningAmounts() map[string]int64 {
 	if x != nil {
 		return x.ReturningAmounts
+	}
+	return nil
+}
+
+func (x *Replay) GetShareForwarding() *v1.ShareForwarding {
+	if x != nil {
+		return x.ShareForwarding
 	}
 	return nil
 }
@@ -2015,10 +2031,11 @@ type Response struct {
 	PaymentChecksum    *uint64               `protobuf:"fixed64,98,opt,name=payment_checksum,json=paymentChecksum,proto3,oneof" json:"payment_checksum,omitempty"`
 	UnpaidAdvances     *v1.UnpaidAdvanceList `protobuf:"bytes,99,opt,name=unpaid_advances,json=unpaidAdvances,proto3" json:"unpaid_advances,omitempty"`
 	// As in escrowdb.v1.ReplayResult. Cluster version 5.
-	AccountKey  *uint32             `protobuf:"varint,100,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
-	Listing     *ListingPage        `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
-	AccountPage *AccountPage        `protobuf:"bytes,140,opt,name=account_page,json=accountPage,proto3" json:"account_page,omitempty"`
-	Reservation *ReservationOutcome `protobuf:"bytes,92,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	AccountKey     *uint32             `protobuf:"varint,100,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
+	ForwardedCount *uint32             `protobuf:"varint,120,opt,name=forwarded_count,json=forwardedCount,proto3,oneof" json:"forwarded_count,omitempty"`
+	Listing        *ListingPage        `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	AccountPage    *AccountPage        `protobuf:"bytes,140,opt,name=account_page,json=accountPage,proto3" json:"account_page,omitempty"`
+	Reservation    *ReservationOutcome `protobuf:"bytes,92,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// With NOT_FOUND: the account that does not exist, if that is the cause.
 	MissingAccount string `protobuf:"bytes,91,opt,name=missing_account,json=missingAccount,proto3" json:"missing_account,omitempty"`
 	// Set by the router for its own node, for a sample of the clients' requests. The driver and the server complete it.
@@ -2294,6 +2311,13 @@ func (x *Response) GetAccountKey() uint32 {
 	return 0
 }
 
+func (x *Response) GetForwardedCount() uint32 {
+	if x != nil && x.ForwardedCount != nil {
+		return *x.ForwardedCount
+	}
+	return 0
+}
+
 func (x *Response) GetListing() *ListingPage {
 	if x != nil {
 		return x.Listing
@@ -2365,6 +2389,7 @@ type AccountState struct {
 	Freezes        []*v1.Freeze        `protobuf:"bytes,9,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	RightsRegions  []string            `protobuf:"bytes,70,rep,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
 	PlacementHints []*v1.PlacementHint `protobuf:"bytes,71,rep,name=placement_hints,json=placementHints,proto3" json:"placement_hints,omitempty"`
+	Closure        *v1.Closure         `protobuf:"bytes,120,opt,name=closure,proto3" json:"closure,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2476,14 +2501,24 @@ func (x *AccountState) GetPlacementHints() []*v1.PlacementHint {
 	return nil
 }
 
+func (x *AccountState) GetClosure() *v1.Closure {
+	if x != nil {
+		return x.Closure
+	}
+	return nil
+}
+
 type ResolvedPayee struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Key      uint32                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
 	Currency uint32                 `protobuf:"varint,2,opt,name=currency,proto3" json:"currency,omitempty"`
 	// The clock of the payee's shard, which is past the account's opening.
-	Clock         uint64 `protobuf:"fixed64,3,opt,name=clock,proto3" json:"clock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Clock uint64 `protobuf:"fixed64,3,opt,name=clock,proto3" json:"clock,omitempty"`
+	// Only from RESOLVE_SUCCESSOR, for a closed account: the successor and the decision time of its closure.
+	Successor        string `protobuf:"bytes,120,opt,name=successor,proto3" json:"successor,omitempty"`
+	ClosureTimestamp uint64 `protobuf:"fixed64,121,opt,name=closure_timestamp,json=closureTimestamp,proto3" json:"closure_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ResolvedPayee) Reset() {
@@ -2533,6 +2568,20 @@ func (x *ResolvedPayee) GetCurrency() uint32 {
 func (x *ResolvedPayee) GetClock() uint64 {
 	if x != nil {
 		return x.Clock
+	}
+	return 0
+}
+
+func (x *ResolvedPayee) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
+}
+
+func (x *ResolvedPayee) GetClosureTimestamp() uint64 {
+	if x != nil {
+		return x.ClosureTimestamp
 	}
 	return 0
 }
@@ -2957,7 +3006,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12#\n" +
 	"\rarrival_count\x18\x02 \x01(\x04R\farrivalCount\x12%\n" +
 	"\x0ecredit_sources\x18\x03 \x03(\rR\rcreditSources\x12+\n" +
-	"\x11credit_timestamps\x18\x04 \x03(\x06R\x10creditTimestamps\"\xbd\x06\n" +
+	"\x11credit_timestamps\x18\x04 \x03(\x06R\x10creditTimestamps\"\x86\a\n" +
 	"\x06Replay\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
@@ -2972,7 +3021,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x10replayed_regions\x18\x0f \x01(\v2\x1c.escrowdb.v1.ReplayedRegionsR\x0freplayedRegions\x12)\n" +
 	"\x10returning_amount\x18\x10 \x01(\x03R\x0freturningAmount\x12#\n" +
 	"\ris_summarized\x18\x11 \x01(\bR\fisSummarized\x12X\n" +
-	"\x11returning_amounts\x18Z \x03(\v2+.escrowdb.wire.Replay.ReturningAmountsEntryR\x10returningAmounts\x12\x1d\n" +
+	"\x11returning_amounts\x18Z \x03(\v2+.escrowdb.wire.Replay.ReturningAmountsEntryR\x10returningAmounts\x12G\n" +
+	"\x10share_forwarding\x18x \x01(\v2\x1c.escrowdb.v1.ShareForwardingR\x0fshareForwarding\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x1aC\n" +
 	"\x15ReturningAmountsEntry\x12\x10\n" +
@@ -3072,7 +3122,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\x94\x10\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xd6\x10\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -3109,7 +3159,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x10payment_checksum\x18b \x01(\x06H\x02R\x0fpaymentChecksum\x88\x01\x01\x12G\n" +
 	"\x0funpaid_advances\x18c \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListR\x0eunpaidAdvances\x12$\n" +
 	"\vaccount_key\x18d \x01(\rH\x03R\n" +
-	"accountKey\x88\x01\x01\x124\n" +
+	"accountKey\x88\x01\x01\x12,\n" +
+	"\x0fforwarded_count\x18x \x01(\rH\x04R\x0eforwardedCount\x88\x01\x01\x124\n" +
 	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12>\n" +
 	"\faccount_page\x18\x8c\x01 \x01(\v2\x1a.escrowdb.wire.AccountPageR\vaccountPage\x12C\n" +
 	"\vreservation\x18\\ \x01(\v2!.escrowdb.wire.ReservationOutcomeR\vreservation\x12'\n" +
@@ -3123,7 +3174,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x14_surviving_timestampB\x13\n" +
 	"\x11_is_hold_releasedB\x13\n" +
 	"\x11_payment_checksumB\x0e\n" +
-	"\f_account_keyJ\x04\bM\x10N\"\xf1\x02\n" +
+	"\f_account_keyB\x12\n" +
+	"\x10_forwarded_countJ\x04\bM\x10N\"\xa1\x03\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -3137,11 +3189,14 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"annotation\x12-\n" +
 	"\afreezes\x18\t \x03(\v2\x13.escrowdb.v1.FreezeR\afreezes\x12%\n" +
 	"\x0erights_regions\x18F \x03(\tR\rrightsRegions\x12C\n" +
-	"\x0fplacement_hints\x18G \x03(\v2\x1a.escrowdb.v1.PlacementHintR\x0eplacementHints\"S\n" +
+	"\x0fplacement_hints\x18G \x03(\v2\x1a.escrowdb.v1.PlacementHintR\x0eplacementHints\x12.\n" +
+	"\aclosure\x18x \x01(\v2\x14.escrowdb.v1.ClosureR\aclosure\"\x9e\x01\n" +
 	"\rResolvedPayee\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\rR\bcurrency\x12\x14\n" +
-	"\x05clock\x18\x03 \x01(\x06R\x05clock\"\xbb\x02\n" +
+	"\x05clock\x18\x03 \x01(\x06R\x05clock\x12\x1c\n" +
+	"\tsuccessor\x18x \x01(\tR\tsuccessor\x12+\n" +
+	"\x11closure_timestamp\x18y \x01(\x06R\x10closureTimestamp\"\xbb\x02\n" +
 	"\bPosition\x12\x1d\n" +
 	"\n" +
 	"cut_number\x18\x01 \x01(\x04R\tcutNumber\x12\x10\n" +
@@ -3176,7 +3231,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x03end\x18\x05 \x01(\x06R\x03end\">\n" +
 	"\fFoundPosting\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record*\xac\x05\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record*\xce\x05\n" +
 	"\tOperation\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\v\n" +
@@ -3200,7 +3255,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06REFUND\x10\x0e\x12\n" +
 	"\n" +
 	"\x06FREEZE\x10\x0f\x12\f\n" +
-	"\bUNFREEZE\x10\x10\x12\f\n" +
+	"\bUNFREEZE\x10\x10\x12\t\n" +
+	"\x05CLOSE\x10x\x12\f\n" +
 	"\bGET_HOLD\x10\x11\x12\x11\n" +
 	"\rGET_STATEMENT\x10\x12\x12\x10\n" +
 	"\fLIST_CHANGES\x10\x13\x12\f\n" +
@@ -3223,7 +3279,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0eAWAIT_COVERAGE\x10Z\x12\v\n" +
 	"\aRESERVE\x10[\x12\x17\n" +
 	"\x13RELEASE_RESERVATION\x10\\\x12\x15\n" +
-	"\x11CHECK_RESERVATION\x10]*\x84\x01\n" +
+	"\x11CHECK_RESERVATION\x10]\x12\x15\n" +
+	"\x11RESOLVE_SUCCESSOR\x10y*\x84\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\r\n" +
@@ -3287,23 +3344,25 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*v1.AdjustedHold)(nil),       // 32: escrowdb.v1.AdjustedHold
 	(*v1.HoldSettlement)(nil),     // 33: escrowdb.v1.HoldSettlement
 	(*v1.ReplayedRegions)(nil),    // 34: escrowdb.v1.ReplayedRegions
-	(*v1.Transaction)(nil),        // 35: escrowdb.v1.Transaction
-	(*timestamppb.Timestamp)(nil), // 36: google.protobuf.Timestamp
-	(*v1.Statement)(nil),          // 37: escrowdb.v1.Statement
-	(*v1.Hold)(nil),               // 38: escrowdb.v1.Hold
-	(*v1.Payment)(nil),            // 39: escrowdb.v1.Payment
-	(*v1.Entry)(nil),              // 40: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 41: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 42: escrowdb.v1.NodeStatus
-	(*v1.RegionProgress)(nil),     // 43: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil), // 44: escrowdb.v1.ReadStreamResponse
-	(v1.ReplayOutcome)(0),         // 45: escrowdb.v1.ReplayOutcome
-	(*v1.PeriodDigestList)(nil),   // 46: escrowdb.v1.PeriodDigestList
-	(*v1.UnpaidAdvanceList)(nil),  // 47: escrowdb.v1.UnpaidAdvanceList
-	(*v1.Timing)(nil),             // 48: escrowdb.v1.Timing
-	(*v1.ErrorDetails)(nil),       // 49: escrowdb.v1.ErrorDetails
-	(*v1.Freeze)(nil),             // 50: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),      // 51: escrowdb.v1.PlacementHint
+	(*v1.ShareForwarding)(nil),    // 35: escrowdb.v1.ShareForwarding
+	(*v1.Transaction)(nil),        // 36: escrowdb.v1.Transaction
+	(*timestamppb.Timestamp)(nil), // 37: google.protobuf.Timestamp
+	(*v1.Statement)(nil),          // 38: escrowdb.v1.Statement
+	(*v1.Hold)(nil),               // 39: escrowdb.v1.Hold
+	(*v1.Payment)(nil),            // 40: escrowdb.v1.Payment
+	(*v1.Entry)(nil),              // 41: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 42: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 43: escrowdb.v1.NodeStatus
+	(*v1.RegionProgress)(nil),     // 44: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 45: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),         // 46: escrowdb.v1.ReplayOutcome
+	(*v1.PeriodDigestList)(nil),   // 47: escrowdb.v1.PeriodDigestList
+	(*v1.UnpaidAdvanceList)(nil),  // 48: escrowdb.v1.UnpaidAdvanceList
+	(*v1.Timing)(nil),             // 49: escrowdb.v1.Timing
+	(*v1.ErrorDetails)(nil),       // 50: escrowdb.v1.ErrorDetails
+	(*v1.Freeze)(nil),             // 51: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 52: escrowdb.v1.PlacementHint
+	(*v1.Closure)(nil),            // 53: escrowdb.v1.Closure
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
@@ -3325,53 +3384,55 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	33, // 16: escrowdb.wire.Replay.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
 	34, // 17: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
 	28, // 18: escrowdb.wire.Replay.returning_amounts:type_name -> escrowdb.wire.Replay.ReturningAmountsEntry
-	7,  // 19: escrowdb.wire.Terms.coverage_query:type_name -> escrowdb.wire.CoverageQuery
-	35, // 20: escrowdb.wire.Terms.transaction:type_name -> escrowdb.v1.Transaction
-	8,  // 21: escrowdb.wire.Terms.reservation:type_name -> escrowdb.wire.Reservation
-	36, // 22: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	36, // 23: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	37, // 24: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	10, // 25: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	36, // 26: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
-	38, // 27: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
-	39, // 28: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
-	13, // 29: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
-	12, // 30: escrowdb.wire.AccountListing.cut_off:type_name -> escrowdb.wire.CutOff
-	15, // 31: escrowdb.wire.AccountListing.partition:type_name -> escrowdb.wire.Partition
-	16, // 32: escrowdb.wire.AccountListing.remainder:type_name -> escrowdb.wire.AccountRange
-	17, // 33: escrowdb.wire.AccountPage.next:type_name -> escrowdb.wire.AccountListing
-	1,  // 34: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	31, // 35: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	21, // 36: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	39, // 37: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	40, // 38: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	41, // 39: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	42, // 40: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	22, // 41: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	23, // 42: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	25, // 43: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	38, // 44: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	43, // 45: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	11, // 46: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	19, // 47: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	44, // 48: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	45, // 49: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	27, // 50: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	46, // 51: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	47, // 52: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	14, // 53: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	18, // 54: escrowdb.wire.Response.account_page:type_name -> escrowdb.wire.AccountPage
-	9,  // 55: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
-	48, // 56: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
-	49, // 57: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
-	50, // 58: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	51, // 59: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	24, // 60: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	35, // 19: escrowdb.wire.Replay.share_forwarding:type_name -> escrowdb.v1.ShareForwarding
+	7,  // 20: escrowdb.wire.Terms.coverage_query:type_name -> escrowdb.wire.CoverageQuery
+	36, // 21: escrowdb.wire.Terms.transaction:type_name -> escrowdb.v1.Transaction
+	8,  // 22: escrowdb.wire.Terms.reservation:type_name -> escrowdb.wire.Reservation
+	37, // 23: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	37, // 24: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	38, // 25: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	10, // 26: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	37, // 27: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
+	39, // 28: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
+	40, // 29: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
+	13, // 30: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
+	12, // 31: escrowdb.wire.AccountListing.cut_off:type_name -> escrowdb.wire.CutOff
+	15, // 32: escrowdb.wire.AccountListing.partition:type_name -> escrowdb.wire.Partition
+	16, // 33: escrowdb.wire.AccountListing.remainder:type_name -> escrowdb.wire.AccountRange
+	17, // 34: escrowdb.wire.AccountPage.next:type_name -> escrowdb.wire.AccountListing
+	1,  // 35: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	31, // 36: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	21, // 37: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	40, // 38: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	41, // 39: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	42, // 40: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	43, // 41: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	22, // 42: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	23, // 43: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	25, // 44: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	39, // 45: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	44, // 46: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	11, // 47: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	19, // 48: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	45, // 49: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	46, // 50: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	27, // 51: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
+	47, // 52: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	48, // 53: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	14, // 54: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	18, // 55: escrowdb.wire.Response.account_page:type_name -> escrowdb.wire.AccountPage
+	9,  // 56: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
+	49, // 57: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
+	50, // 58: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
+	51, // 59: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	52, // 60: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	53, // 61: escrowdb.wire.AccountState.closure:type_name -> escrowdb.v1.Closure
+	24, // 62: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

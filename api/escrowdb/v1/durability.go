@@ -29,6 +29,8 @@ func (x *Operation) GetDurability() Durability {
 		return request.FreezeAccount.GetDurability()
 	case *Operation_UnfreezeAccount:
 		return request.UnfreezeAccount.GetDurability()
+	case *Operation_CloseAccount:
+		return request.CloseAccount.GetDurability()
 	case *Operation_SetRightsRegions:
 		return request.SetRightsRegions.GetDurability()
 	default:

@@ -104,6 +104,10 @@ const (
 	Reason_amount_below_captured Reason = 15
 	// The payees of a capture do not include the hold's payee.
 	Reason_payee_mismatch Reason = 16
+	// The account that would be debited is closed.
+	Reason_account_closed Reason = 17
+	// The successor of a closure is closed itself.
+	Reason_successor_closed Reason = 18
 )
 
 // Enum value maps for Reason.
@@ -126,6 +130,8 @@ var (
 		14: "too_many_freezes",
 		15: "amount_below_captured",
 		16: "payee_mismatch",
+		17: "account_closed",
+		18: "successor_closed",
 	}
 	Reason_value = map[string]int32{
 		"none":                   0,
@@ -145,6 +151,8 @@ var (
 		"too_many_freezes":       14,
 		"amount_below_captured":  15,
 		"payee_mismatch":         16,
+		"account_closed":         17,
+		"successor_closed":       18,
 	}
 )
 
@@ -196,6 +204,7 @@ const (
 	PaymentKind_hold_adjustment PaymentKind = 13
 	// A change of the account's rights_regions.
 	PaymentKind_rights_change PaymentKind = 20
+	PaymentKind_closure       PaymentKind = 21
 )
 
 // Enum value maps for PaymentKind.
@@ -216,6 +225,7 @@ var (
 		12: "summary",
 		13: "hold_adjustment",
 		20: "rights_change",
+		21: "closure",
 	}
 	PaymentKind_value = map[string]int32{
 		"kind_unspecified": 0,
@@ -233,6 +243,7 @@ var (
 		"summary":          12,
 		"hold_adjustment":  13,
 		"rights_change":    20,
+		"closure":          21,
 	}
 )
 
@@ -2179,6 +2190,94 @@ func (x *SetRightsRegionsRequest) GetDurability() Durability {
 	return Durability_one_region
 }
 
+// A later closure of the same account replaces its successor. Of concurrent ones, that with the later time holds everywhere.
+type CloseAccountRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// An open account of the same currency.
+	Successor string `protobuf:"bytes,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata      map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseAccountRequest) Reset() {
+	*x = CloseAccountRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseAccountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseAccountRequest) ProtoMessage() {}
+
+func (x *CloseAccountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseAccountRequest.ProtoReflect.Descriptor instead.
+func (*CloseAccountRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CloseAccountRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *CloseAccountRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CloseAccountRequest) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
+}
+
+func (x *CloseAccountRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *CloseAccountRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *CloseAccountRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
+}
+
 // RegionProgress tells which regions are known to have applied a write.
 type RegionProgress struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2191,7 +2290,7 @@ type RegionProgress struct {
 
 func (x *RegionProgress) Reset() {
 	*x = RegionProgress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2302,7 @@ func (x *RegionProgress) String() string {
 func (*RegionProgress) ProtoMessage() {}
 
 func (x *RegionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2315,7 @@ func (x *RegionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionProgress.ProtoReflect.Descriptor instead.
 func (*RegionProgress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RegionProgress) GetApplied() []string {
@@ -2242,7 +2341,7 @@ type WriteResponse struct {
 	ConsistencyToken string `protobuf:"bytes,4,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	// The write waited for another region: for rights, for a barrier, or because that region owns the ID.
 	CrossRegion bool `protobuf:"varint,5,opt,name=cross_region,json=crossRegion,proto3" json:"cross_region,omitempty"`
-	// Only for a confirmed freeze or unfreeze.
+	// Only for a confirmed freeze, unfreeze or closure.
 	Regions *RegionProgress `protobuf:"bytes,6,opt,name=regions,proto3,oneof" json:"regions,omitempty"`
 	// The write's timestamp in the region that owns its ID, in nanoseconds since 1970. A replay is decided by it.
 	Timestamp uint64 `protobuf:"fixed64,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -2263,7 +2362,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2374,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2387,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriteResponse) GetId() string {
@@ -2388,7 +2487,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2499,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2512,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetAccountRequest) GetId() string {
@@ -2457,13 +2556,15 @@ type Account struct {
 	PlacementHints []*PlacementHint `protobuf:"bytes,13,rep,name=placement_hints,json=placementHints,proto3" json:"placement_hints,omitempty"`
 	// Only from a session read. A read with this token shows this state of the account, or a later one.
 	ConsistencyToken *string `protobuf:"bytes,14,opt,name=consistency_token,json=consistencyToken,proto3,oneof" json:"consistency_token,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only if the account is closed.
+	Closure       *Closure `protobuf:"bytes,30,opt,name=closure,proto3,oneof" json:"closure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2576,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2589,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Account) GetId() string {
@@ -2582,6 +2683,83 @@ func (x *Account) GetConsistencyToken() string {
 	return ""
 }
 
+func (x *Account) GetClosure() *Closure {
+	if x != nil {
+		return x.Closure
+	}
+	return nil
+}
+
+// Closure is the closure of an account that holds. GetPayment also returns its reference, metadata and token_name.
+type Closure struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Successor string                 `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	Time      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	// As far as the answering region knows.
+	Regions       *RegionProgress `protobuf:"bytes,4,opt,name=regions,proto3" json:"regions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closure) Reset() {
+	*x = Closure{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closure) ProtoMessage() {}
+
+func (x *Closure) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closure.ProtoReflect.Descriptor instead.
+func (*Closure) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Closure) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Closure) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
+}
+
+func (x *Closure) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Closure) GetRegions() *RegionProgress {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
 // Freeze is one freeze of an account. GetPayment also returns its metadata.
 type Freeze struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2596,7 +2774,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2786,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2799,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Freeze) GetId() string {
@@ -2661,7 +2839,7 @@ type BatchGetAccountsRequest struct {
 
 func (x *BatchGetAccountsRequest) Reset() {
 	*x = BatchGetAccountsRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2851,7 @@ func (x *BatchGetAccountsRequest) String() string {
 func (*BatchGetAccountsRequest) ProtoMessage() {}
 
 func (x *BatchGetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2864,7 @@ func (x *BatchGetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BatchGetAccountsRequest) GetIds() []string {
@@ -2706,7 +2884,7 @@ type BatchGetAccountsResponse struct {
 
 func (x *BatchGetAccountsResponse) Reset() {
 	*x = BatchGetAccountsResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2896,7 @@ func (x *BatchGetAccountsResponse) String() string {
 func (*BatchGetAccountsResponse) ProtoMessage() {}
 
 func (x *BatchGetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2909,7 @@ func (x *BatchGetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BatchGetAccountsResponse) GetAccounts() []*Account {
@@ -2751,7 +2929,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2941,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2954,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetPaymentRequest) GetAccountId() string {
@@ -2804,7 +2982,8 @@ type Payment struct {
 	Amount           int64                  `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`
 	Payees           []*Payee               `protobuf:"bytes,8,rep,name=payees,proto3" json:"payees,omitempty"`
 	Time             *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=time,proto3" json:"time,omitempty"`
-	// The hold of an adjustment, capture, void or expiry, the original payment of a refund, or the freeze that an unfreeze named or lifted.
+	// The hold of an adjustment, capture, void or expiry, the original payment of a refund, the freeze that an unfreeze named or lifted,
+	// or the closure for which a transfer has forwarded a share.
 	RelatedId string `protobuf:"bytes,10,opt,name=related_id,json=relatedId,proto3" json:"related_id,omitempty"`
 	// Empty if the payment was refused.
 	Currency  string            `protobuf:"bytes,11,opt,name=currency,proto3" json:"currency,omitempty"`
@@ -2828,21 +3007,23 @@ type Payment struct {
 	// deciding region could spend, and with amount_exceeds_hold or amount_exceeds_payment the rest. That of an adjustment or capture
 	// includes what its hold covers. From cluster version 4.
 	AmountLimit *int64 `protobuf:"varint,60,opt,name=amount_limit,json=amountLimit,proto3,oneof" json:"amount_limit,omitempty"`
-	// The name of the API token that made an opening, deposit, freeze, unfreeze or rights change.
+	// The name of the API token that made an opening, deposit, freeze, unfreeze, rights change or closure.
 	TokenName *string `protobuf:"bytes,50,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
 	// The name of the admin token that replayed such a write after a restore. token_name is then that of the replayed answer.
 	ReplayTokenName *string `protobuf:"bytes,51,opt,name=replay_token_name,json=replayTokenName,proto3,oneof" json:"replay_token_name,omitempty"`
 	// Of an opening or a rights change.
 	RightsRegions []string `protobuf:"bytes,52,rep,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
 	// The whole transaction, if this transfer is one payer's part of one. Only amount and payees are changes of this payment.
-	Transaction   *Transaction `protobuf:"bytes,70,opt,name=transaction,proto3,oneof" json:"transaction,omitempty"`
+	Transaction *Transaction `protobuf:"bytes,70,opt,name=transaction,proto3,oneof" json:"transaction,omitempty"`
+	// Only for a closure.
+	Successor     *string `protobuf:"bytes,80,opt,name=successor,proto3,oneof" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +3035,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +3048,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Payment) GetId() string {
@@ -3045,6 +3226,13 @@ func (x *Payment) GetTransaction() *Transaction {
 	return nil
 }
 
+func (x *Payment) GetSuccessor() string {
+	if x != nil && x.Successor != nil {
+		return *x.Successor
+	}
+	return ""
+}
+
 type ListRefundsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The payer of the payment.
@@ -3060,7 +3248,7 @@ type ListRefundsRequest struct {
 
 func (x *ListRefundsRequest) Reset() {
 	*x = ListRefundsRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3260,7 @@ func (x *ListRefundsRequest) String() string {
 func (*ListRefundsRequest) ProtoMessage() {}
 
 func (x *ListRefundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3273,7 @@ func (x *ListRefundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRefundsRequest.ProtoReflect.Descriptor instead.
 func (*ListRefundsRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListRefundsRequest) GetAccountId() string {
@@ -3127,7 +3315,7 @@ type ListRefundsResponse struct {
 
 func (x *ListRefundsResponse) Reset() {
 	*x = ListRefundsResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3327,7 @@ func (x *ListRefundsResponse) String() string {
 func (*ListRefundsResponse) ProtoMessage() {}
 
 func (x *ListRefundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3340,7 @@ func (x *ListRefundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRefundsResponse.ProtoReflect.Descriptor instead.
 func (*ListRefundsResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListRefundsResponse) GetRefunds() []*Payment {
@@ -3182,7 +3370,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3382,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3395,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListHoldsRequest) GetAccountId() string {
@@ -3243,7 +3431,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3255,7 +3443,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3456,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -3295,7 +3483,7 @@ type GetHoldRequest struct {
 
 func (x *GetHoldRequest) Reset() {
 	*x = GetHoldRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3495,7 @@ func (x *GetHoldRequest) String() string {
 func (*GetHoldRequest) ProtoMessage() {}
 
 func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3508,7 @@ func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetHoldRequest) GetAccountId() string {
@@ -3361,7 +3549,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3373,7 +3561,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3574,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Hold) GetId() string {
@@ -3506,7 +3694,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3706,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3719,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetStatementRequest) GetAccountId() string {
@@ -3597,7 +3785,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3797,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3810,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Statement) GetAccountId() string {
@@ -3698,7 +3886,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3898,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3911,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetBalanceRequest) GetAccountId() string {
@@ -3755,7 +3943,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3955,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3968,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Balance) GetAccountId() string {
@@ -3834,7 +4022,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +4034,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +4047,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListAccountsRequest) GetTime() *timestamppb.Timestamp {
@@ -3902,7 +4090,7 @@ type AccountBalance struct {
 
 func (x *AccountBalance) Reset() {
 	*x = AccountBalance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +4102,7 @@ func (x *AccountBalance) String() string {
 func (*AccountBalance) ProtoMessage() {}
 
 func (x *AccountBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +4115,7 @@ func (x *AccountBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountBalance.ProtoReflect.Descriptor instead.
 func (*AccountBalance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AccountBalance) GetId() string {
@@ -3969,7 +4157,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3981,7 +4169,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3994,7 +4182,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*AccountBalance {
@@ -4047,7 +4235,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4059,7 +4247,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4072,7 +4260,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListChangesRequest) GetCursor() string {
@@ -4111,7 +4299,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4311,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4324,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListChangesResponse) GetChanges() []*Payment {
@@ -4182,7 +4370,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4194,7 +4382,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +4395,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListEntriesRequest) GetAccountId() string {
@@ -4250,7 +4438,7 @@ type Entry struct {
 	Kind   PaymentKind            `protobuf:"varint,5,opt,name=kind,proto3,enum=escrowdb.v1.PaymentKind" json:"kind,omitempty"`
 	// The payees of a transfer's debit.
 	Payees []*Payee `protobuf:"bytes,6,rep,name=payees,proto3" json:"payees,omitempty"`
-	// The hold of a capture, or the original payment of a refund.
+	// The hold of a capture, the original payment of a refund, or the closure for which a transfer has forwarded a share.
 	RelatedId string            `protobuf:"bytes,7,opt,name=related_id,json=relatedId,proto3" json:"related_id,omitempty"`
 	Reference string            `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
 	Metadata  map[string]string `protobuf:"bytes,9,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -4265,7 +4453,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4465,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4290,7 +4478,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Entry) GetPaymentId() string {
@@ -4388,7 +4576,7 @@ type ListEntriesResponse struct {
 
 func (x *ListEntriesResponse) Reset() {
 	*x = ListEntriesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4588,7 @@ func (x *ListEntriesResponse) String() string {
 func (*ListEntriesResponse) ProtoMessage() {}
 
 func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4601,7 @@ func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListEntriesResponse) GetEntries() []*Entry {
@@ -4446,7 +4634,7 @@ type PlacementHint struct {
 
 func (x *PlacementHint) Reset() {
 	*x = PlacementHint{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4458,7 +4646,7 @@ func (x *PlacementHint) String() string {
 func (*PlacementHint) ProtoMessage() {}
 
 func (x *PlacementHint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4471,7 +4659,7 @@ func (x *PlacementHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementHint.ProtoReflect.Descriptor instead.
 func (*PlacementHint) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PlacementHint) GetAccountId() string {
@@ -4512,7 +4700,7 @@ type GetAuditRequest struct {
 
 func (x *GetAuditRequest) Reset() {
 	*x = GetAuditRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4524,7 +4712,7 @@ func (x *GetAuditRequest) String() string {
 func (*GetAuditRequest) ProtoMessage() {}
 
 func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4537,7 +4725,7 @@ func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetAuditRequest) GetTime() *timestamppb.Timestamp {
@@ -4560,7 +4748,7 @@ type CurrencyTotal struct {
 
 func (x *CurrencyTotal) Reset() {
 	*x = CurrencyTotal{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4760,7 @@ func (x *CurrencyTotal) String() string {
 func (*CurrencyTotal) ProtoMessage() {}
 
 func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4773,7 @@ func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencyTotal.ProtoReflect.Descriptor instead.
 func (*CurrencyTotal) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CurrencyTotal) GetCurrency() string {
@@ -4614,6 +4802,7 @@ type Audit struct {
 	Totals       []*CurrencyTotal       `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty"`
 	AccountCount uint64                 `protobuf:"varint,2,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
 	// Confirmed deposits, withdrawals, transfers, captures and refunds. A transaction counts once for each payer that it has debited.
+	// The transfers that forward the shares of closed accounts do not count.
 	PaymentCount uint64 `protobuf:"varint,3,opt,name=payment_count,json=paymentCount,proto3" json:"payment_count,omitempty"`
 	// Covers every balance and every confirmed payment. Converged regions have equal digests. The first half covers the
 	// balances. The second covers the history, and differs until a region has backfilled it after a partition.
@@ -4628,7 +4817,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4640,7 +4829,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4653,7 +4842,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Audit) GetTotals() []*CurrencyTotal {
@@ -4708,7 +4897,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4720,7 +4909,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4733,7 +4922,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetStatusRequest) GetHotAccountCount() uint32 {
@@ -4755,7 +4944,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4767,7 +4956,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4780,7 +4969,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HotAccount) GetId() string {
@@ -4828,14 +5017,14 @@ type ReplicaStatus struct {
 	// The replica lacks history of another region, which it fetches after a partition.
 	LacksHistory bool `protobuf:"varint,201,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
 	// Set on a leader while any region is being retired.
-	Retirement    *RetirementStatus `protobuf:"bytes,230,opt,name=retirement,proto3" json:"retirement,omitempty"`
+	Retirement    *RetirementStatus `protobuf:"bytes,230,opt,name=retirement,proto3,oneof" json:"retirement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4847,7 +5036,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4860,7 +5049,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReplicaStatus) GetGroup() string {
@@ -5009,7 +5198,7 @@ type RetirementStatus struct {
 
 func (x *RetirementStatus) Reset() {
 	*x = RetirementStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5021,7 +5210,7 @@ func (x *RetirementStatus) String() string {
 func (*RetirementStatus) ProtoMessage() {}
 
 func (x *RetirementStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5034,7 +5223,7 @@ func (x *RetirementStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirementStatus.ProtoReflect.Descriptor instead.
 func (*RetirementStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RetirementStatus) GetLifecycleVersion() uint32 {
@@ -5129,7 +5318,7 @@ type PeerRegionStatus struct {
 
 func (x *PeerRegionStatus) Reset() {
 	*x = PeerRegionStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5141,7 +5330,7 @@ func (x *PeerRegionStatus) String() string {
 func (*PeerRegionStatus) ProtoMessage() {}
 
 func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5154,7 +5343,7 @@ func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRegionStatus.ProtoReflect.Descriptor instead.
 func (*PeerRegionStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *PeerRegionStatus) GetRegion() string {
@@ -5214,7 +5403,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5226,7 +5415,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5239,7 +5428,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 type Configuration struct {
@@ -5252,7 +5441,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5264,7 +5453,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5277,7 +5466,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Configuration) GetContent() string {
@@ -5295,7 +5484,7 @@ type ApplyConfigurationResponse struct {
 
 func (x *ApplyConfigurationResponse) Reset() {
 	*x = ApplyConfigurationResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5307,7 +5496,7 @@ func (x *ApplyConfigurationResponse) String() string {
 func (*ApplyConfigurationResponse) ProtoMessage() {}
 
 func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5320,7 +5509,7 @@ func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 type ListConfigurationChangesRequest struct {
@@ -5333,7 +5522,7 @@ type ListConfigurationChangesRequest struct {
 
 func (x *ListConfigurationChangesRequest) Reset() {
 	*x = ListConfigurationChangesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5345,7 +5534,7 @@ func (x *ListConfigurationChangesRequest) String() string {
 func (*ListConfigurationChangesRequest) ProtoMessage() {}
 
 func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5358,7 +5547,7 @@ func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListConfigurationChangesRequest) GetPageToken() string {
@@ -5384,7 +5573,7 @@ type ConfigurationChange struct {
 
 func (x *ConfigurationChange) Reset() {
 	*x = ConfigurationChange{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5396,7 +5585,7 @@ func (x *ConfigurationChange) String() string {
 func (*ConfigurationChange) ProtoMessage() {}
 
 func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5409,7 +5598,7 @@ func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
 func (*ConfigurationChange) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ConfigurationChange) GetVersion() uint64 {
@@ -5459,7 +5648,7 @@ type ListConfigurationChangesResponse struct {
 
 func (x *ListConfigurationChangesResponse) Reset() {
 	*x = ListConfigurationChangesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5471,7 +5660,7 @@ func (x *ListConfigurationChangesResponse) String() string {
 func (*ListConfigurationChangesResponse) ProtoMessage() {}
 
 func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5484,7 +5673,7 @@ func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListConfigurationChangesResponse) GetChanges() []*ConfigurationChange {
@@ -5527,13 +5716,15 @@ type AnsweredWrite struct {
 	IsSummarized *bool `protobuf:"varint,9,opt,name=is_summarized,json=isSummarized,proto3,oneof" json:"is_summarized,omitempty"`
 	// The returning_amount of a confirmed transaction.
 	ReturningAmounts *PayerAmounts `protobuf:"bytes,40,opt,name=returning_amounts,json=returningAmounts,proto3,oneof" json:"returning_amounts,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Without an answer: the write's shard forwards the shares of its closed accounts, which a closed region otherwise keeps.
+	ShareForwarding *ShareForwarding `protobuf:"bytes,50,opt,name=share_forwarding,json=shareForwarding,proto3,oneof" json:"share_forwarding,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AnsweredWrite) Reset() {
 	*x = AnsweredWrite{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5545,7 +5736,7 @@ func (x *AnsweredWrite) String() string {
 func (*AnsweredWrite) ProtoMessage() {}
 
 func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5558,7 +5749,7 @@ func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnsweredWrite.ProtoReflect.Descriptor instead.
 func (*AnsweredWrite) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AnsweredWrite) GetRequest() *Operation {
@@ -5631,6 +5822,67 @@ func (x *AnsweredWrite) GetReturningAmounts() *PayerAmounts {
 	return nil
 }
 
+func (x *AnsweredWrite) GetShareForwarding() *ShareForwarding {
+	if x != nil {
+		return x.ShareForwarding
+	}
+	return nil
+}
+
+type ShareForwarding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The accounts that keep their shares, since their own debits are not all replayed. At most 10,000.
+	ExceptAccountIds []string `protobuf:"bytes,1,rep,name=except_account_ids,json=exceptAccountIds,proto3" json:"except_account_ids,omitempty"`
+	// If set, all other accounts keep theirs.
+	OnlyAccountId string `protobuf:"bytes,2,opt,name=only_account_id,json=onlyAccountId,proto3" json:"only_account_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareForwarding) Reset() {
+	*x = ShareForwarding{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareForwarding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareForwarding) ProtoMessage() {}
+
+func (x *ShareForwarding) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareForwarding.ProtoReflect.Descriptor instead.
+func (*ShareForwarding) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *ShareForwarding) GetExceptAccountIds() []string {
+	if x != nil {
+		return x.ExceptAccountIds
+	}
+	return nil
+}
+
+func (x *ShareForwarding) GetOnlyAccountId() string {
+	if x != nil {
+		return x.OnlyAccountId
+	}
+	return ""
+}
+
 type PayerAmounts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ByPayer       map[string]int64       `protobuf:"bytes,1,rep,name=by_payer,json=byPayer,proto3" json:"by_payer,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -5640,7 +5892,7 @@ type PayerAmounts struct {
 
 func (x *PayerAmounts) Reset() {
 	*x = PayerAmounts{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5652,7 +5904,7 @@ func (x *PayerAmounts) String() string {
 func (*PayerAmounts) ProtoMessage() {}
 
 func (x *PayerAmounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5665,7 +5917,7 @@ func (x *PayerAmounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayerAmounts.ProtoReflect.Descriptor instead.
 func (*PayerAmounts) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *PayerAmounts) GetByPayer() map[string]int64 {
@@ -5686,7 +5938,7 @@ type ReplayedRegions struct {
 
 func (x *ReplayedRegions) Reset() {
 	*x = ReplayedRegions{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5698,7 +5950,7 @@ func (x *ReplayedRegions) String() string {
 func (*ReplayedRegions) ProtoMessage() {}
 
 func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5711,7 +5963,7 @@ func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayedRegions.ProtoReflect.Descriptor instead.
 func (*ReplayedRegions) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReplayedRegions) GetNames() []string {
@@ -5754,7 +6006,7 @@ type HoldSettlement struct {
 
 func (x *HoldSettlement) Reset() {
 	*x = HoldSettlement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5766,7 +6018,7 @@ func (x *HoldSettlement) String() string {
 func (*HoldSettlement) ProtoMessage() {}
 
 func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5779,7 +6031,7 @@ func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldSettlement.ProtoReflect.Descriptor instead.
 func (*HoldSettlement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *HoldSettlement) GetCaptured() int64 {
@@ -5855,7 +6107,7 @@ type AdjustedHold struct {
 
 func (x *AdjustedHold) Reset() {
 	*x = AdjustedHold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5867,7 +6119,7 @@ func (x *AdjustedHold) String() string {
 func (*AdjustedHold) ProtoMessage() {}
 
 func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5880,7 +6132,7 @@ func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustedHold.ProtoReflect.Descriptor instead.
 func (*AdjustedHold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AdjustedHold) GetAmount() int64 {
@@ -5921,7 +6173,7 @@ type ReplayWritesRequest struct {
 
 func (x *ReplayWritesRequest) Reset() {
 	*x = ReplayWritesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5933,7 +6185,7 @@ func (x *ReplayWritesRequest) String() string {
 func (*ReplayWritesRequest) ProtoMessage() {}
 
 func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5946,7 +6198,7 @@ func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
 func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
@@ -5974,14 +6226,16 @@ type ReplayResult struct {
 	// With replayed_regions.
 	UnpaidAdvances *UnpaidAdvanceList `protobuf:"bytes,8,opt,name=unpaid_advances,json=unpaidAdvances,proto3,oneof" json:"unpaid_advances,omitempty"`
 	// With unanswered, while the shard has unreplayed writes: the internal key by which a digest refers to the write's account.
-	AccountKey    *uint32 `protobuf:"varint,9,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AccountKey *uint32 `protobuf:"varint,9,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
+	// With share_forwarding: the number of transfers that it has made.
+	ForwardedCount *uint32 `protobuf:"varint,20,opt,name=forwarded_count,json=forwardedCount,proto3,oneof" json:"forwarded_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5993,7 +6247,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6006,7 +6260,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReplayResult) GetOutcome() ReplayOutcome {
@@ -6072,6 +6326,13 @@ func (x *ReplayResult) GetAccountKey() uint32 {
 	return 0
 }
 
+func (x *ReplayResult) GetForwardedCount() uint32 {
+	if x != nil && x.ForwardedCount != nil {
+		return *x.ForwardedCount
+	}
+	return 0
+}
+
 type UnpaidAdvanceList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000, in descending order of amount minus available.
@@ -6082,7 +6343,7 @@ type UnpaidAdvanceList struct {
 
 func (x *UnpaidAdvanceList) Reset() {
 	*x = UnpaidAdvanceList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6094,7 +6355,7 @@ func (x *UnpaidAdvanceList) String() string {
 func (*UnpaidAdvanceList) ProtoMessage() {}
 
 func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6107,7 +6368,7 @@ func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvanceList.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvanceList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *UnpaidAdvanceList) GetAdvances() []*UnpaidAdvance {
@@ -6130,7 +6391,7 @@ type UnpaidAdvance struct {
 
 func (x *UnpaidAdvance) Reset() {
 	*x = UnpaidAdvance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6142,7 +6403,7 @@ func (x *UnpaidAdvance) String() string {
 func (*UnpaidAdvance) ProtoMessage() {}
 
 func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6155,7 +6416,7 @@ func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvance.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *UnpaidAdvance) GetAccountId() string {
@@ -6188,7 +6449,7 @@ type PeriodDigestList struct {
 
 func (x *PeriodDigestList) Reset() {
 	*x = PeriodDigestList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6200,7 +6461,7 @@ func (x *PeriodDigestList) String() string {
 func (*PeriodDigestList) ProtoMessage() {}
 
 func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6213,7 +6474,7 @@ func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigestList.ProtoReflect.Descriptor instead.
 func (*PeriodDigestList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *PeriodDigestList) GetDigests() []*PeriodDigest {
@@ -6238,7 +6499,7 @@ type PeriodDigest struct {
 
 func (x *PeriodDigest) Reset() {
 	*x = PeriodDigest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6250,7 +6511,7 @@ func (x *PeriodDigest) String() string {
 func (*PeriodDigest) ProtoMessage() {}
 
 func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6263,7 +6524,7 @@ func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigest.ProtoReflect.Descriptor instead.
 func (*PeriodDigest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *PeriodDigest) GetAfter() uint64 {
@@ -6304,7 +6565,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6316,7 +6577,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6329,7 +6590,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -6355,7 +6616,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6367,7 +6628,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6380,7 +6641,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -6436,7 +6697,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6448,7 +6709,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6461,7 +6722,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -6510,7 +6771,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6522,7 +6783,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6535,7 +6796,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -6576,7 +6837,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6588,7 +6849,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6601,7 +6862,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -6692,7 +6953,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6704,7 +6965,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6717,7 +6978,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -6918,6 +7179,7 @@ type Operation struct {
 	//	*Operation_AdjustHold
 	//	*Operation_SetRightsRegions
 	//	*Operation_CreateTransaction
+	//	*Operation_CloseAccount
 	Request       isOperation_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6925,7 +7187,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6937,7 +7199,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6950,7 +7212,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -7109,6 +7371,15 @@ func (x *Operation) GetCreateTransaction() *CreateTransactionRequest {
 	return nil
 }
 
+func (x *Operation) GetCloseAccount() *CloseAccountRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Operation_CloseAccount); ok {
+			return x.CloseAccount
+		}
+	}
+	return nil
+}
+
 type isOperation_Request interface {
 	isOperation_Request()
 }
@@ -7173,6 +7444,10 @@ type Operation_CreateTransaction struct {
 	CreateTransaction *CreateTransactionRequest `protobuf:"bytes,21,opt,name=create_transaction,json=createTransaction,proto3,oneof"`
 }
 
+type Operation_CloseAccount struct {
+	CloseAccount *CloseAccountRequest `protobuf:"bytes,22,opt,name=close_account,json=closeAccount,proto3,oneof"`
+}
+
 func (*Operation_CreateAccount) isOperation_Request() {}
 
 func (*Operation_Deposit) isOperation_Request() {}
@@ -7203,6 +7478,8 @@ func (*Operation_SetRightsRegions) isOperation_Request() {}
 
 func (*Operation_CreateTransaction) isOperation_Request() {}
 
+func (*Operation_CloseAccount) isOperation_Request() {}
+
 type OperationBatch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
@@ -7219,7 +7496,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7231,7 +7508,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7244,7 +7521,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -7291,7 +7568,7 @@ type ErrorDetails struct {
 
 func (x *ErrorDetails) Reset() {
 	*x = ErrorDetails{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7303,7 +7580,7 @@ func (x *ErrorDetails) String() string {
 func (*ErrorDetails) ProtoMessage() {}
 
 func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7316,7 +7593,7 @@ func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetails.ProtoReflect.Descriptor instead.
 func (*ErrorDetails) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ErrorDetails) GetCause() ErrorCause {
@@ -7362,7 +7639,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7374,7 +7651,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7387,7 +7664,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -7436,7 +7713,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7448,7 +7725,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7461,7 +7738,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -7575,7 +7852,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7587,7 +7864,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7600,7 +7877,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Timing) GetNode() string {
@@ -7683,7 +7960,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7695,7 +7972,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7708,7 +7985,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{82}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -8002,6 +8279,19 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd1\x02\n" +
+	"\x13CloseAccountRequest\x12\"\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
+	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12!\n" +
+	"\tsuccessor\x18\x03 \x01(\tB\x03\xe0A\x02R\tsuccessor\x12\x1c\n" +
+	"\treference\x18\x04 \x01(\tR\treference\x12J\n" +
+	"\bmetadata\x18\x05 \x03(\v2..escrowdb.v1.CloseAccountRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
 	"\x0eRegionProgress\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\tR\aapplied\x12\x18\n" +
@@ -8028,7 +8318,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x11GetAccountRequest\x12\x13\n" +
 	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\x122\n" +
 	"\x15allow_pending_credits\x18\x02 \x01(\bR\x13allowPendingCredits\x12:\n" +
-	"\vconsistency\x18\x03 \x01(\x0e2\x18.escrowdb.v1.ConsistencyR\vconsistency\"\x8c\x05\n" +
+	"\vconsistency\x18\x03 \x01(\x0e2\x18.escrowdb.v1.ConsistencyR\vconsistency\"\xcd\x05\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -8043,14 +8333,22 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	" \x03(\v2\x13.escrowdb.v1.FreezeR\afreezes\x12%\n" +
 	"\x0erights_regions\x18\v \x03(\tR\rrightsRegions\x12C\n" +
 	"\x0fplacement_hints\x18\r \x03(\v2\x1a.escrowdb.v1.PlacementHintR\x0eplacementHints\x120\n" +
-	"\x11consistency_token\x18\x0e \x01(\tH\x00R\x10consistencyToken\x88\x01\x01\x1a9\n" +
+	"\x11consistency_token\x18\x0e \x01(\tH\x00R\x10consistencyToken\x88\x01\x01\x123\n" +
+	"\aclosure\x18\x1e \x01(\v2\x14.escrowdb.v1.ClosureH\x01R\aclosure\x88\x01\x01\x1a9\n" +
 	"\vRightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x14\n" +
-	"\x12_consistency_token\"\x99\x01\n" +
+	"\x12_consistency_tokenB\n" +
+	"\n" +
+	"\b_closure\"\x9e\x01\n" +
+	"\aClosure\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
+	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\x12.\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x125\n" +
+	"\aregions\x18\x04 \x01(\v2\x1b.escrowdb.v1.RegionProgressR\aregions\"\x99\x01\n" +
 	"\x06Freeze\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1c\n" +
@@ -8066,7 +8364,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\"\n" +
 	"\n" +
-	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\xb8\t\n" +
+	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\xe9\t\n" +
 	"\aPayment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -8098,7 +8396,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"token_name\x182 \x01(\tH\x05R\ttokenName\x88\x01\x01\x12/\n" +
 	"\x11replay_token_name\x183 \x01(\tH\x06R\x0freplayTokenName\x88\x01\x01\x12%\n" +
 	"\x0erights_regions\x184 \x03(\tR\rrightsRegions\x12?\n" +
-	"\vtransaction\x18F \x01(\v2\x18.escrowdb.v1.TransactionH\aR\vtransaction\x88\x01\x01\x1a;\n" +
+	"\vtransaction\x18F \x01(\v2\x18.escrowdb.v1.TransactionH\aR\vtransaction\x88\x01\x01\x12!\n" +
+	"\tsuccessor\x18P \x01(\tH\bR\tsuccessor\x88\x01\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +
@@ -8109,7 +8408,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\r_amount_limitB\r\n" +
 	"\v_token_nameB\x14\n" +
 	"\x12_replay_token_nameB\x0e\n" +
-	"\f_transaction\"\x98\x01\n" +
+	"\f_transactionB\f\n" +
+	"\n" +
+	"_successor\"\x98\x01\n" +
 	"\x12ListRefundsRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\"\n" +
@@ -8279,7 +8580,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"HotAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
-	"\x11debits_per_second\x18\x02 \x03(\x01R\x0fdebitsPerSecond\"\xb4\x05\n" +
+	"\x11debits_per_second\x18\x02 \x03(\x01R\x0fdebitsPerSecond\"\xc8\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -8298,10 +8599,11 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x16is_collecting_advances\x18\x1a \x01(\bR\x14isCollectingAdvances\x12>\n" +
 	"\x1bcurrent_child_replica_count\x18\xc8\x01 \x01(\rR\x18currentChildReplicaCount\x12/\n" +
 	"\x13addition_wait_cause\x18\xd2\x01 \x01(\tR\x11additionWaitCause\x12$\n" +
-	"\rlacks_history\x18\xc9\x01 \x01(\bR\flacksHistory\x12>\n" +
+	"\rlacks_history\x18\xc9\x01 \x01(\bR\flacksHistory\x12C\n" +
 	"\n" +
-	"retirement\x18\xe6\x01 \x01(\v2\x1d.escrowdb.v1.RetirementStatusR\n" +
-	"retirement\"\xa9\x03\n" +
+	"retirement\x18\xe6\x01 \x01(\v2\x1d.escrowdb.v1.RetirementStatusH\x00R\n" +
+	"retirement\x88\x01\x01B\r\n" +
+	"\v_retirement\"\xa9\x03\n" +
 	"\x10RetirementStatus\x12+\n" +
 	"\x11lifecycle_version\x18\x01 \x01(\rR\x10lifecycleVersion\x12'\n" +
 	"\x0flifecycle_state\x18\n" +
@@ -8340,7 +8642,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\x06R\x02id\"\x86\x01\n" +
 	" ListConfigurationChangesResponse\x12:\n" +
 	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x86\x06\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xe9\x06\n" +
 	"\rAnsweredWrite\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x122\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseR\x06answer\x12*\n" +
@@ -8351,7 +8653,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10replayed_regions\x18\a \x01(\v2\x1c.escrowdb.v1.ReplayedRegionsH\x04R\x0freplayedRegions\x88\x01\x01\x12.\n" +
 	"\x10returning_amount\x18\b \x01(\x03H\x05R\x0freturningAmount\x88\x01\x01\x12(\n" +
 	"\ris_summarized\x18\t \x01(\bH\x06R\fisSummarized\x88\x01\x01\x12K\n" +
-	"\x11returning_amounts\x18( \x01(\v2\x19.escrowdb.v1.PayerAmountsH\aR\x10returningAmounts\x88\x01\x01B\x11\n" +
+	"\x11returning_amounts\x18( \x01(\v2\x19.escrowdb.v1.PayerAmountsH\aR\x10returningAmounts\x88\x01\x01\x12L\n" +
+	"\x10share_forwarding\x182 \x01(\v2\x1c.escrowdb.v1.ShareForwardingH\bR\x0fshareForwarding\x88\x01\x01B\x11\n" +
 	"\x0f_hold_remainingB\x10\n" +
 	"\x0e_adjusted_holdB\x12\n" +
 	"\x10_hold_settlementB\x17\n" +
@@ -8359,7 +8662,11 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x11_replayed_regionsB\x13\n" +
 	"\x11_returning_amountB\x10\n" +
 	"\x0e_is_summarizedB\x14\n" +
-	"\x12_returning_amounts\"\x8d\x01\n" +
+	"\x12_returning_amountsB\x13\n" +
+	"\x11_share_forwarding\"g\n" +
+	"\x0fShareForwarding\x12,\n" +
+	"\x12except_account_ids\x18\x01 \x03(\tR\x10exceptAccountIds\x12&\n" +
+	"\x0fonly_account_id\x18\x02 \x01(\tR\ronlyAccountId\"\x8d\x01\n" +
 	"\fPayerAmounts\x12A\n" +
 	"\bby_payer\x18\x01 \x03(\v2&.escrowdb.v1.PayerAmounts.ByPayerEntryR\abyPayer\x1a:\n" +
 	"\fByPayerEntry\x12\x10\n" +
@@ -8384,7 +8691,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10amount_timestamp\x18\x04 \x01(\x06R\x0famountTimestamp\"N\n" +
 	"\x13ReplayWritesRequest\x127\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\xef\x04\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\xb1\x05\n" +
 	"\fReplayResult\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\aoutcome\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x127\n" +
@@ -8395,14 +8702,16 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10payment_checksum\x18\a \x01(\x06H\x04R\x0fpaymentChecksum\x88\x01\x01\x12L\n" +
 	"\x0funpaid_advances\x18\b \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListH\x05R\x0eunpaidAdvances\x88\x01\x01\x12$\n" +
 	"\vaccount_key\x18\t \x01(\rH\x06R\n" +
-	"accountKey\x88\x01\x01B\t\n" +
+	"accountKey\x88\x01\x01\x12,\n" +
+	"\x0fforwarded_count\x18\x14 \x01(\rH\aR\x0eforwardedCount\x88\x01\x01B\t\n" +
 	"\a_answerB\x11\n" +
 	"\x0f_period_digestsB\x16\n" +
 	"\x14_surviving_timestampB\x13\n" +
 	"\x11_is_hold_releasedB\x13\n" +
 	"\x11_payment_checksumB\x12\n" +
 	"\x10_unpaid_advancesB\x0e\n" +
-	"\f_account_key\"K\n" +
+	"\f_account_keyB\x12\n" +
+	"\x10_forwarded_count\"K\n" +
 	"\x11UnpaidAdvanceList\x126\n" +
 	"\badvances\x18\x01 \x03(\v2\x1a.escrowdb.v1.UnpaidAdvanceR\badvances\"d\n" +
 	"\rUnpaidAdvance\x12\x1d\n" +
@@ -8485,7 +8794,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a?\n" +
 	"\x11RegionStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd5\b\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9e\t\n" +
 	"\tOperation\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x11consistency_token\x18\x0f \x01(\tR\x10consistencyToken\x12J\n" +
@@ -8508,7 +8817,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\vadjust_hold\x18\x0e \x01(\v2\x1e.escrowdb.v1.AdjustHoldRequestH\x00R\n" +
 	"adjustHold\x12T\n" +
 	"\x12set_rights_regions\x18\x14 \x01(\v2$.escrowdb.v1.SetRightsRegionsRequestH\x00R\x10setRightsRegions\x12V\n" +
-	"\x12create_transaction\x18\x15 \x01(\v2%.escrowdb.v1.CreateTransactionRequestH\x00R\x11createTransactionB\t\n" +
+	"\x12create_transaction\x18\x15 \x01(\v2%.escrowdb.v1.CreateTransactionRequestH\x00R\x11createTransaction\x12G\n" +
+	"\rclose_account\x18\x16 \x01(\v2 .escrowdb.v1.CloseAccountRequestH\x00R\fcloseAccountB\t\n" +
 	"\arequest\"\xbd\x01\n" +
 	"\x0eOperationBatch\x126\n" +
 	"\n" +
@@ -8567,7 +8877,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06Status\x12\x16\n" +
 	"\x12status_unspecified\x10\x00\x12\r\n" +
 	"\tconfirmed\x10\x01\x12\v\n" +
-	"\arefused\x10\x02*\xfa\x02\n" +
+	"\arefused\x10\x02*\xa4\x03\n" +
 	"\x06Reason\x12\b\n" +
 	"\x04none\x10\x00\x12\x16\n" +
 	"\x12insufficient_funds\x10\x01\x12\x16\n" +
@@ -8586,7 +8896,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10freeze_not_found\x10\r\x12\x14\n" +
 	"\x10too_many_freezes\x10\x0e\x12\x19\n" +
 	"\x15amount_below_captured\x10\x0f\x12\x12\n" +
-	"\x0epayee_mismatch\x10\x10*\xed\x01\n" +
+	"\x0epayee_mismatch\x10\x10\x12\x12\n" +
+	"\x0eaccount_closed\x10\x11\x12\x14\n" +
+	"\x10successor_closed\x10\x12*\xfa\x01\n" +
 	"\vPaymentKind\x12\x14\n" +
 	"\x10kind_unspecified\x10\x00\x12\v\n" +
 	"\aopening\x10\x01\x12\v\n" +
@@ -8606,7 +8918,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bunfreeze\x10\v\x12\v\n" +
 	"\asummary\x10\f\x12\x13\n" +
 	"\x0fhold_adjustment\x10\r\x12\x11\n" +
-	"\rrights_change\x10\x14*-\n" +
+	"\rrights_change\x10\x14\x12\v\n" +
+	"\aclosure\x10\x15*-\n" +
 	"\n" +
 	"Durability\x12\x0e\n" +
 	"\n" +
@@ -8646,7 +8959,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10last_admin_token\x10\x05\x12\x15\n" +
 	"\x11concurrent_change\x10\x06\x12\x0f\n" +
 	"\vfile_locked\x10\a\x12\x12\n" +
-	"\x0enot_replicated\x10\x0f2\x91\x1e\n" +
+	"\x0enot_replicated\x10\x0f2\x8e\x1f\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -8666,7 +8979,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\tListHolds\x12\x1d.escrowdb.v1.ListHoldsRequest\x1a\x1e.escrowdb.v1.ListHoldsResponse\"'\x82\xd3\xe4\x93\x02!\x12\x1f/v1/accounts/{account_id}/holds\x12n\n" +
 	"\x06Refund\x12\x1a.escrowdb.v1.RefundRequest\x1a\x1a.escrowdb.v1.WriteResponse\",\x82\xd3\xe4\x93\x02&:\x01*\"!/v1/accounts/{account_id}/refunds\x12u\n" +
 	"\rFreezeAccount\x12\x1a.escrowdb.v1.FreezeRequest\x1a\x1a.escrowdb.v1.WriteResponse\",\x82\xd3\xe4\x93\x02&:\x01*\"!/v1/accounts/{account_id}/freezes\x12{\n" +
-	"\x0fUnfreezeAccount\x12\x1c.escrowdb.v1.UnfreezeRequest\x1a\x1a.escrowdb.v1.WriteResponse\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/accounts/{account_id}/unfreezes\x12u\n" +
+	"\x0fUnfreezeAccount\x12\x1c.escrowdb.v1.UnfreezeRequest\x1a\x1a.escrowdb.v1.WriteResponse\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/accounts/{account_id}/unfreezes\x12{\n" +
+	"\fCloseAccount\x12 .escrowdb.v1.CloseAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"-\x82\xd3\xe4\x93\x02':\x01*\"\"/v1/accounts/{account_id}/closures\x12u\n" +
 	"\fGetStatement\x12 .escrowdb.v1.GetStatementRequest\x1a\x16.escrowdb.v1.Statement\"+\x82\xd3\xe4\x93\x02%\x12#/v1/accounts/{account_id}/statement\x12m\n" +
 	"\n" +
 	"GetBalance\x12\x1e.escrowdb.v1.GetBalanceRequest\x1a\x14.escrowdb.v1.Balance\")\x82\xd3\xe4\x93\x02#\x12!/v1/accounts/{account_id}/balance\x12i\n" +
@@ -8702,7 +9016,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 109)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -8729,298 +9043,311 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*FreezeRequest)(nil),                    // 22: escrowdb.v1.FreezeRequest
 	(*UnfreezeRequest)(nil),                  // 23: escrowdb.v1.UnfreezeRequest
 	(*SetRightsRegionsRequest)(nil),          // 24: escrowdb.v1.SetRightsRegionsRequest
-	(*RegionProgress)(nil),                   // 25: escrowdb.v1.RegionProgress
-	(*WriteResponse)(nil),                    // 26: escrowdb.v1.WriteResponse
-	(*GetAccountRequest)(nil),                // 27: escrowdb.v1.GetAccountRequest
-	(*Account)(nil),                          // 28: escrowdb.v1.Account
-	(*Freeze)(nil),                           // 29: escrowdb.v1.Freeze
-	(*BatchGetAccountsRequest)(nil),          // 30: escrowdb.v1.BatchGetAccountsRequest
-	(*BatchGetAccountsResponse)(nil),         // 31: escrowdb.v1.BatchGetAccountsResponse
-	(*GetPaymentRequest)(nil),                // 32: escrowdb.v1.GetPaymentRequest
-	(*Payment)(nil),                          // 33: escrowdb.v1.Payment
-	(*ListRefundsRequest)(nil),               // 34: escrowdb.v1.ListRefundsRequest
-	(*ListRefundsResponse)(nil),              // 35: escrowdb.v1.ListRefundsResponse
-	(*ListHoldsRequest)(nil),                 // 36: escrowdb.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),                // 37: escrowdb.v1.ListHoldsResponse
-	(*GetHoldRequest)(nil),                   // 38: escrowdb.v1.GetHoldRequest
-	(*Hold)(nil),                             // 39: escrowdb.v1.Hold
-	(*GetStatementRequest)(nil),              // 40: escrowdb.v1.GetStatementRequest
-	(*Statement)(nil),                        // 41: escrowdb.v1.Statement
-	(*GetBalanceRequest)(nil),                // 42: escrowdb.v1.GetBalanceRequest
-	(*Balance)(nil),                          // 43: escrowdb.v1.Balance
-	(*ListAccountsRequest)(nil),              // 44: escrowdb.v1.ListAccountsRequest
-	(*AccountBalance)(nil),                   // 45: escrowdb.v1.AccountBalance
-	(*ListAccountsResponse)(nil),             // 46: escrowdb.v1.ListAccountsResponse
-	(*ListChangesRequest)(nil),               // 47: escrowdb.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),              // 48: escrowdb.v1.ListChangesResponse
-	(*ListEntriesRequest)(nil),               // 49: escrowdb.v1.ListEntriesRequest
-	(*Entry)(nil),                            // 50: escrowdb.v1.Entry
-	(*ListEntriesResponse)(nil),              // 51: escrowdb.v1.ListEntriesResponse
-	(*PlacementHint)(nil),                    // 52: escrowdb.v1.PlacementHint
-	(*GetAuditRequest)(nil),                  // 53: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),                    // 54: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                            // 55: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),                 // 56: escrowdb.v1.GetStatusRequest
-	(*HotAccount)(nil),                       // 57: escrowdb.v1.HotAccount
-	(*ReplicaStatus)(nil),                    // 58: escrowdb.v1.ReplicaStatus
-	(*RetirementStatus)(nil),                 // 59: escrowdb.v1.RetirementStatus
-	(*PeerRegionStatus)(nil),                 // 60: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),          // 61: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),                    // 62: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil),       // 63: escrowdb.v1.ApplyConfigurationResponse
-	(*ListConfigurationChangesRequest)(nil),  // 64: escrowdb.v1.ListConfigurationChangesRequest
-	(*ConfigurationChange)(nil),              // 65: escrowdb.v1.ConfigurationChange
-	(*ListConfigurationChangesResponse)(nil), // 66: escrowdb.v1.ListConfigurationChangesResponse
-	(*AnsweredWrite)(nil),                    // 67: escrowdb.v1.AnsweredWrite
-	(*PayerAmounts)(nil),                     // 68: escrowdb.v1.PayerAmounts
-	(*ReplayedRegions)(nil),                  // 69: escrowdb.v1.ReplayedRegions
-	(*HoldSettlement)(nil),                   // 70: escrowdb.v1.HoldSettlement
-	(*AdjustedHold)(nil),                     // 71: escrowdb.v1.AdjustedHold
-	(*ReplayWritesRequest)(nil),              // 72: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 73: escrowdb.v1.ReplayResult
-	(*UnpaidAdvanceList)(nil),                // 74: escrowdb.v1.UnpaidAdvanceList
-	(*UnpaidAdvance)(nil),                    // 75: escrowdb.v1.UnpaidAdvance
-	(*PeriodDigestList)(nil),                 // 76: escrowdb.v1.PeriodDigestList
-	(*PeriodDigest)(nil),                     // 77: escrowdb.v1.PeriodDigest
-	(*ReplayWritesResponse)(nil),             // 78: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 79: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 80: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 81: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 82: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 83: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 84: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 85: escrowdb.v1.OperationBatch
-	(*ErrorDetails)(nil),                     // 86: escrowdb.v1.ErrorDetails
-	(*OperationError)(nil),                   // 87: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 88: escrowdb.v1.Result
-	(*Timing)(nil),                           // 89: escrowdb.v1.Timing
-	(*ResultBatch)(nil),                      // 90: escrowdb.v1.ResultBatch
-	nil,                                      // 91: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 92: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 93: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 94: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 95: escrowdb.v1.CreateTransactionRequest.MetadataEntry
-	nil,                                      // 96: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 97: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 98: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 99: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 100: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 101: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 102: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 103: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 104: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 105: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 106: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 107: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 108: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 109: escrowdb.v1.PayerAmounts.ByPayerEntry
-	nil,                                      // 110: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 111: escrowdb.v1.NodeStatus.CountersEntry
-	nil,                                      // 112: escrowdb.v1.NodeStatus.RegionStatesEntry
-	(*durationpb.Duration)(nil),              // 113: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 114: google.protobuf.Timestamp
+	(*CloseAccountRequest)(nil),              // 25: escrowdb.v1.CloseAccountRequest
+	(*RegionProgress)(nil),                   // 26: escrowdb.v1.RegionProgress
+	(*WriteResponse)(nil),                    // 27: escrowdb.v1.WriteResponse
+	(*GetAccountRequest)(nil),                // 28: escrowdb.v1.GetAccountRequest
+	(*Account)(nil),                          // 29: escrowdb.v1.Account
+	(*Closure)(nil),                          // 30: escrowdb.v1.Closure
+	(*Freeze)(nil),                           // 31: escrowdb.v1.Freeze
+	(*BatchGetAccountsRequest)(nil),          // 32: escrowdb.v1.BatchGetAccountsRequest
+	(*BatchGetAccountsResponse)(nil),         // 33: escrowdb.v1.BatchGetAccountsResponse
+	(*GetPaymentRequest)(nil),                // 34: escrowdb.v1.GetPaymentRequest
+	(*Payment)(nil),                          // 35: escrowdb.v1.Payment
+	(*ListRefundsRequest)(nil),               // 36: escrowdb.v1.ListRefundsRequest
+	(*ListRefundsResponse)(nil),              // 37: escrowdb.v1.ListRefundsResponse
+	(*ListHoldsRequest)(nil),                 // 38: escrowdb.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),                // 39: escrowdb.v1.ListHoldsResponse
+	(*GetHoldRequest)(nil),                   // 40: escrowdb.v1.GetHoldRequest
+	(*Hold)(nil),                             // 41: escrowdb.v1.Hold
+	(*GetStatementRequest)(nil),              // 42: escrowdb.v1.GetStatementRequest
+	(*Statement)(nil),                        // 43: escrowdb.v1.Statement
+	(*GetBalanceRequest)(nil),                // 44: escrowdb.v1.GetBalanceRequest
+	(*Balance)(nil),                          // 45: escrowdb.v1.Balance
+	(*ListAccountsRequest)(nil),              // 46: escrowdb.v1.ListAccountsRequest
+	(*AccountBalance)(nil),                   // 47: escrowdb.v1.AccountBalance
+	(*ListAccountsResponse)(nil),             // 48: escrowdb.v1.ListAccountsResponse
+	(*ListChangesRequest)(nil),               // 49: escrowdb.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),              // 50: escrowdb.v1.ListChangesResponse
+	(*ListEntriesRequest)(nil),               // 51: escrowdb.v1.ListEntriesRequest
+	(*Entry)(nil),                            // 52: escrowdb.v1.Entry
+	(*ListEntriesResponse)(nil),              // 53: escrowdb.v1.ListEntriesResponse
+	(*PlacementHint)(nil),                    // 54: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),                  // 55: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),                    // 56: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                            // 57: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),                 // 58: escrowdb.v1.GetStatusRequest
+	(*HotAccount)(nil),                       // 59: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),                    // 60: escrowdb.v1.ReplicaStatus
+	(*RetirementStatus)(nil),                 // 61: escrowdb.v1.RetirementStatus
+	(*PeerRegionStatus)(nil),                 // 62: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),          // 63: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),                    // 64: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil),       // 65: escrowdb.v1.ApplyConfigurationResponse
+	(*ListConfigurationChangesRequest)(nil),  // 66: escrowdb.v1.ListConfigurationChangesRequest
+	(*ConfigurationChange)(nil),              // 67: escrowdb.v1.ConfigurationChange
+	(*ListConfigurationChangesResponse)(nil), // 68: escrowdb.v1.ListConfigurationChangesResponse
+	(*AnsweredWrite)(nil),                    // 69: escrowdb.v1.AnsweredWrite
+	(*ShareForwarding)(nil),                  // 70: escrowdb.v1.ShareForwarding
+	(*PayerAmounts)(nil),                     // 71: escrowdb.v1.PayerAmounts
+	(*ReplayedRegions)(nil),                  // 72: escrowdb.v1.ReplayedRegions
+	(*HoldSettlement)(nil),                   // 73: escrowdb.v1.HoldSettlement
+	(*AdjustedHold)(nil),                     // 74: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 75: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 76: escrowdb.v1.ReplayResult
+	(*UnpaidAdvanceList)(nil),                // 77: escrowdb.v1.UnpaidAdvanceList
+	(*UnpaidAdvance)(nil),                    // 78: escrowdb.v1.UnpaidAdvance
+	(*PeriodDigestList)(nil),                 // 79: escrowdb.v1.PeriodDigestList
+	(*PeriodDigest)(nil),                     // 80: escrowdb.v1.PeriodDigest
+	(*ReplayWritesResponse)(nil),             // 81: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 82: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 83: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 84: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 85: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 86: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 87: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 88: escrowdb.v1.OperationBatch
+	(*ErrorDetails)(nil),                     // 89: escrowdb.v1.ErrorDetails
+	(*OperationError)(nil),                   // 90: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 91: escrowdb.v1.Result
+	(*Timing)(nil),                           // 92: escrowdb.v1.Timing
+	(*ResultBatch)(nil),                      // 93: escrowdb.v1.ResultBatch
+	nil,                                      // 94: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 95: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 96: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 97: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 98: escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	nil,                                      // 99: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 100: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 101: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 102: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 103: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 104: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 105: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 106: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 107: escrowdb.v1.CloseAccountRequest.MetadataEntry
+	nil,                                      // 108: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 109: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 110: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 111: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 112: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 113: escrowdb.v1.PayerAmounts.ByPayerEntry
+	nil,                                      // 114: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 115: escrowdb.v1.NodeStatus.CountersEntry
+	nil,                                      // 116: escrowdb.v1.NodeStatus.RegionStatesEntry
+	(*durationpb.Duration)(nil),              // 117: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 118: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	91,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	94,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
 	3,   // 1: escrowdb.v1.CreateAccountRequest.durability:type_name -> escrowdb.v1.Durability
-	92,  // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	95,  // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
 	3,   // 3: escrowdb.v1.DepositRequest.durability:type_name -> escrowdb.v1.Durability
-	93,  // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	96,  // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	3,   // 5: escrowdb.v1.WithdrawRequest.durability:type_name -> escrowdb.v1.Durability
 	11,  // 6: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	94,  // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	97,  // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
 	3,   // 8: escrowdb.v1.TransferRequest.durability:type_name -> escrowdb.v1.Durability
 	13,  // 9: escrowdb.v1.CreateTransactionRequest.legs:type_name -> escrowdb.v1.Leg
-	95,  // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	98,  // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
 	3,   // 11: escrowdb.v1.CreateTransactionRequest.durability:type_name -> escrowdb.v1.Durability
 	15,  // 12: escrowdb.v1.Transaction.legs:type_name -> escrowdb.v1.LegOutcome
-	113, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	96,  // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	117, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	99,  // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
 	3,   // 15: escrowdb.v1.CreateHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	113, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	97,  // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	117, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	100, // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
 	3,   // 18: escrowdb.v1.AdjustHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	98,  // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	101, // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
 	11,  // 20: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
 	3,   // 21: escrowdb.v1.CaptureHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	99,  // 22: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	102, // 22: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
 	3,   // 23: escrowdb.v1.VoidHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	100, // 24: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	103, // 24: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
 	3,   // 25: escrowdb.v1.RefundRequest.durability:type_name -> escrowdb.v1.Durability
-	101, // 26: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	104, // 26: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
 	3,   // 27: escrowdb.v1.FreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	102, // 28: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	105, // 28: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
 	3,   // 29: escrowdb.v1.UnfreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	103, // 30: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	106, // 30: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
 	3,   // 31: escrowdb.v1.SetRightsRegionsRequest.durability:type_name -> escrowdb.v1.Durability
-	0,   // 32: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
-	1,   // 33: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	25,  // 34: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	16,  // 35: escrowdb.v1.WriteResponse.transaction:type_name -> escrowdb.v1.Transaction
-	4,   // 36: escrowdb.v1.GetAccountRequest.consistency:type_name -> escrowdb.v1.Consistency
-	104, // 37: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	105, // 38: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
-	29,  // 39: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
-	52,  // 40: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	114, // 41: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
-	28,  // 42: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
-	0,   // 43: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
-	1,   // 44: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
-	2,   // 45: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
-	11,  // 46: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	114, // 47: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	106, // 48: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	114, // 49: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
-	16,  // 50: escrowdb.v1.Payment.transaction:type_name -> escrowdb.v1.Transaction
-	33,  // 51: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
-	39,  // 52: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
-	5,   // 53: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	114, // 54: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	114, // 55: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	107, // 56: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	114, // 57: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	114, // 58: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	114, // 59: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	114, // 60: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
-	50,  // 61: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	114, // 62: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	114, // 63: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	114, // 64: escrowdb.v1.ListAccountsRequest.time:type_name -> google.protobuf.Timestamp
-	45,  // 65: escrowdb.v1.ListAccountsResponse.accounts:type_name -> escrowdb.v1.AccountBalance
-	114, // 66: escrowdb.v1.ListAccountsResponse.time:type_name -> google.protobuf.Timestamp
-	114, // 67: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
-	33,  // 68: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	114, // 69: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	2,   // 70: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
-	11,  // 71: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	108, // 72: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
-	50,  // 73: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	114, // 74: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
-	54,  // 75: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	114, // 76: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
-	59,  // 77: escrowdb.v1.ReplicaStatus.retirement:type_name -> escrowdb.v1.RetirementStatus
-	114, // 78: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
-	65,  // 79: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	84,  // 80: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
-	26,  // 81: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	71,  // 82: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	70,  // 83: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	69,  // 84: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	68,  // 85: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
-	109, // 86: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
-	5,   // 87: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	113, // 88: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
-	67,  // 89: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	6,   // 90: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	26,  // 91: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
-	76,  // 92: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	74,  // 93: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	75,  // 94: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
-	77,  // 95: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
-	73,  // 96: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	110, // 97: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	58,  // 98: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	60,  // 99: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	111, // 100: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	81,  // 101: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	57,  // 102: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	82,  // 103: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	112, // 104: escrowdb.v1.NodeStatus.region_states:type_name -> escrowdb.v1.NodeStatus.RegionStatesEntry
-	8,   // 105: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	9,   // 106: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	10,  // 107: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	12,  // 108: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	27,  // 109: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	32,  // 110: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	17,  // 111: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	19,  // 112: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	20,  // 113: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	21,  // 114: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	22,  // 115: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	23,  // 116: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	18,  // 117: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	24,  // 118: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	14,  // 119: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
-	84,  // 120: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	7,   // 121: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
-	86,  // 122: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
-	26,  // 123: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	28,  // 124: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	33,  // 125: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	87,  // 126: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	89,  // 127: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
-	88,  // 128: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	8,   // 129: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	27,  // 130: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	30,  // 131: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	9,   // 132: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	10,  // 133: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	12,  // 134: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	14,  // 135: escrowdb.v1.Ledger.CreateTransaction:input_type -> escrowdb.v1.CreateTransactionRequest
-	17,  // 136: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	18,  // 137: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	19,  // 138: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	20,  // 139: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	38,  // 140: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	36,  // 141: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	21,  // 142: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	22,  // 143: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	23,  // 144: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	40,  // 145: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	42,  // 146: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	44,  // 147: escrowdb.v1.Ledger.ListAccounts:input_type -> escrowdb.v1.ListAccountsRequest
-	47,  // 148: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	32,  // 149: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	34,  // 150: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	49,  // 151: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	24,  // 152: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	52,  // 153: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	53,  // 154: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	56,  // 155: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	61,  // 156: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	62,  // 157: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	64,  // 158: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	72,  // 159: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	79,  // 160: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	85,  // 161: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	26,  // 162: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	28,  // 163: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	31,  // 164: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	26,  // 165: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	26,  // 166: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	26,  // 167: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	26,  // 168: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
-	26,  // 169: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	26,  // 170: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	26,  // 171: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	26,  // 172: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	39,  // 173: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	37,  // 174: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	26,  // 175: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	26,  // 176: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	26,  // 177: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	41,  // 178: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	43,  // 179: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	46,  // 180: escrowdb.v1.Ledger.ListAccounts:output_type -> escrowdb.v1.ListAccountsResponse
-	48,  // 181: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	33,  // 182: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	35,  // 183: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	51,  // 184: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	26,  // 185: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	52,  // 186: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	55,  // 187: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	83,  // 188: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	62,  // 189: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	63,  // 190: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	66,  // 191: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	78,  // 192: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	80,  // 193: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	90,  // 194: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	162, // [162:195] is the sub-list for method output_type
-	129, // [129:162] is the sub-list for method input_type
-	129, // [129:129] is the sub-list for extension type_name
-	129, // [129:129] is the sub-list for extension extendee
-	0,   // [0:129] is the sub-list for field type_name
+	107, // 32: escrowdb.v1.CloseAccountRequest.metadata:type_name -> escrowdb.v1.CloseAccountRequest.MetadataEntry
+	3,   // 33: escrowdb.v1.CloseAccountRequest.durability:type_name -> escrowdb.v1.Durability
+	0,   // 34: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
+	1,   // 35: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
+	26,  // 36: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
+	16,  // 37: escrowdb.v1.WriteResponse.transaction:type_name -> escrowdb.v1.Transaction
+	4,   // 38: escrowdb.v1.GetAccountRequest.consistency:type_name -> escrowdb.v1.Consistency
+	108, // 39: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	109, // 40: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	31,  // 41: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
+	54,  // 42: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	30,  // 43: escrowdb.v1.Account.closure:type_name -> escrowdb.v1.Closure
+	118, // 44: escrowdb.v1.Closure.time:type_name -> google.protobuf.Timestamp
+	26,  // 45: escrowdb.v1.Closure.regions:type_name -> escrowdb.v1.RegionProgress
+	118, // 46: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	29,  // 47: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
+	0,   // 48: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
+	1,   // 49: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
+	2,   // 50: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
+	11,  // 51: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
+	118, // 52: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	110, // 53: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	118, // 54: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	16,  // 55: escrowdb.v1.Payment.transaction:type_name -> escrowdb.v1.Transaction
+	35,  // 56: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
+	41,  // 57: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
+	5,   // 58: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
+	118, // 59: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	118, // 60: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	111, // 61: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	118, // 62: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	118, // 63: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	118, // 64: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	118, // 65: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	52,  // 66: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
+	118, // 67: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	118, // 68: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	118, // 69: escrowdb.v1.ListAccountsRequest.time:type_name -> google.protobuf.Timestamp
+	47,  // 70: escrowdb.v1.ListAccountsResponse.accounts:type_name -> escrowdb.v1.AccountBalance
+	118, // 71: escrowdb.v1.ListAccountsResponse.time:type_name -> google.protobuf.Timestamp
+	118, // 72: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	35,  // 73: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
+	118, // 74: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	2,   // 75: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
+	11,  // 76: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
+	112, // 77: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	52,  // 78: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
+	118, // 79: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	56,  // 80: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	118, // 81: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	61,  // 82: escrowdb.v1.ReplicaStatus.retirement:type_name -> escrowdb.v1.RetirementStatus
+	118, // 83: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	67,  // 84: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
+	87,  // 85: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	27,  // 86: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
+	74,  // 87: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	73,  // 88: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	72,  // 89: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	71,  // 90: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
+	70,  // 91: escrowdb.v1.AnsweredWrite.share_forwarding:type_name -> escrowdb.v1.ShareForwarding
+	113, // 92: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
+	5,   // 93: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
+	117, // 94: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	69,  // 95: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	6,   // 96: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	27,  // 97: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
+	79,  // 98: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	77,  // 99: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	78,  // 100: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
+	80,  // 101: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
+	76,  // 102: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	114, // 103: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	60,  // 104: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	62,  // 105: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	115, // 106: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	84,  // 107: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	59,  // 108: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	85,  // 109: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	116, // 110: escrowdb.v1.NodeStatus.region_states:type_name -> escrowdb.v1.NodeStatus.RegionStatesEntry
+	8,   // 111: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	9,   // 112: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	10,  // 113: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	12,  // 114: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	28,  // 115: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	34,  // 116: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	17,  // 117: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	19,  // 118: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	20,  // 119: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	21,  // 120: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	22,  // 121: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	23,  // 122: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	18,  // 123: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	24,  // 124: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	14,  // 125: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
+	25,  // 126: escrowdb.v1.Operation.close_account:type_name -> escrowdb.v1.CloseAccountRequest
+	87,  // 127: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	7,   // 128: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
+	89,  // 129: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
+	27,  // 130: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	29,  // 131: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	35,  // 132: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	90,  // 133: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	92,  // 134: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
+	91,  // 135: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	8,   // 136: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	28,  // 137: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	32,  // 138: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	9,   // 139: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	10,  // 140: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	12,  // 141: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	14,  // 142: escrowdb.v1.Ledger.CreateTransaction:input_type -> escrowdb.v1.CreateTransactionRequest
+	17,  // 143: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	18,  // 144: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	19,  // 145: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	20,  // 146: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	40,  // 147: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	38,  // 148: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	21,  // 149: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	22,  // 150: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	23,  // 151: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	25,  // 152: escrowdb.v1.Ledger.CloseAccount:input_type -> escrowdb.v1.CloseAccountRequest
+	42,  // 153: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	44,  // 154: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	46,  // 155: escrowdb.v1.Ledger.ListAccounts:input_type -> escrowdb.v1.ListAccountsRequest
+	49,  // 156: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	34,  // 157: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	36,  // 158: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	51,  // 159: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	24,  // 160: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	54,  // 161: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	55,  // 162: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	58,  // 163: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	63,  // 164: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	64,  // 165: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	66,  // 166: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	75,  // 167: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	82,  // 168: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	88,  // 169: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	27,  // 170: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	29,  // 171: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	33,  // 172: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	27,  // 173: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	27,  // 174: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	27,  // 175: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	27,  // 176: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
+	27,  // 177: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 178: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 179: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 180: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	41,  // 181: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	39,  // 182: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	27,  // 183: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	27,  // 184: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	27,  // 185: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	27,  // 186: escrowdb.v1.Ledger.CloseAccount:output_type -> escrowdb.v1.WriteResponse
+	43,  // 187: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	45,  // 188: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	48,  // 189: escrowdb.v1.Ledger.ListAccounts:output_type -> escrowdb.v1.ListAccountsResponse
+	50,  // 190: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	35,  // 191: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	37,  // 192: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	53,  // 193: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	27,  // 194: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	54,  // 195: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	57,  // 196: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	86,  // 197: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	64,  // 198: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	65,  // 199: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	68,  // 200: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	81,  // 201: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	83,  // 202: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	93,  // 203: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	170, // [170:204] is the sub-list for method output_type
+	136, // [136:170] is the sub-list for method input_type
+	136, // [136:136] is the sub-list for extension type_name
+	136, // [136:136] is the sub-list for extension extendee
+	0,   // [0:136] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -9032,17 +9359,18 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[7].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[47].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[59].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[65].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[71].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[76].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[68].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[74].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[79].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -9058,9 +9386,10 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_AdjustHold)(nil),
 		(*Operation_SetRightsRegions)(nil),
 		(*Operation_CreateTransaction)(nil),
+		(*Operation_CloseAccount)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[79].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[80].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[82].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[83].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -9072,7 +9401,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   105,
+			NumMessages:   109,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,6 +35,7 @@ const (
 	Ledger_Refund_FullMethodName                   = "/escrowdb.v1.Ledger/Refund"
 	Ledger_FreezeAccount_FullMethodName            = "/escrowdb.v1.Ledger/FreezeAccount"
 	Ledger_UnfreezeAccount_FullMethodName          = "/escrowdb.v1.Ledger/UnfreezeAccount"
+	Ledger_CloseAccount_FullMethodName             = "/escrowdb.v1.Ledger/CloseAccount"
 	Ledger_GetStatement_FullMethodName             = "/escrowdb.v1.Ledger/GetStatement"
 	Ledger_GetBalance_FullMethodName               = "/escrowdb.v1.Ledger/GetBalance"
 	Ledger_ListAccounts_FullMethodName             = "/escrowdb.v1.Ledger/ListAccounts"
@@ -95,6 +96,8 @@ type LedgerClient interface {
 	FreezeAccount(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Lifts one freeze.
 	UnfreezeAccount(ctx context.Context, in *UnfreezeRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Ends an account's debits for good. Each region then transfers its share to the successor, also after later credits. Cluster version 6.
+	CloseAccount(ctx context.Context, in *CloseAccountRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Lists an account's entries for a period in timestamp order, with balances. statement.csv returns all pages as CSV.
 	// A page may be short although more follow.
 	GetStatement(ctx context.Context, in *GetStatementRequest, opts ...grpc.CallOption) (*Statement, error)
@@ -296,6 +299,16 @@ func (c *ledgerClient) UnfreezeAccount(ctx context.Context, in *UnfreezeRequest,
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
 	err := c.cc.Invoke(ctx, Ledger_UnfreezeAccount_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) CloseAccount(ctx context.Context, in *CloseAccountRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Ledger_CloseAccount_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -516,6 +529,8 @@ type LedgerServer interface {
 	FreezeAccount(context.Context, *FreezeRequest) (*WriteResponse, error)
 	// Lifts one freeze.
 	UnfreezeAccount(context.Context, *UnfreezeRequest) (*WriteResponse, error)
+	// Ends an account's debits for good. Each region then transfers its share to the successor, also after later credits. Cluster version 6.
+	CloseAccount(context.Context, *CloseAccountRequest) (*WriteResponse, error)
 	// Lists an account's entries for a period in timestamp order, with balances. statement.csv returns all pages as CSV.
 	// A page may be short although more follow.
 	GetStatement(context.Context, *GetStatementRequest) (*Statement, error)
@@ -610,6 +625,9 @@ func (UnimplementedLedgerServer) FreezeAccount(context.Context, *FreezeRequest) 
 }
 func (UnimplementedLedgerServer) UnfreezeAccount(context.Context, *UnfreezeRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UnfreezeAccount not implemented")
+}
+func (UnimplementedLedgerServer) CloseAccount(context.Context, *CloseAccountRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloseAccount not implemented")
 }
 func (UnimplementedLedgerServer) GetStatement(context.Context, *GetStatementRequest) (*Statement, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatement not implemented")
@@ -967,6 +985,24 @@ func _Ledger_UnfreezeAccount_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).UnfreezeAccount(ctx, req.(*UnfreezeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_CloseAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CloseAccountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).CloseAccount(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_CloseAccount_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).CloseAccount(ctx, req.(*CloseAccountRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1336,6 +1372,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UnfreezeAccount",
 			Handler:    _Ledger_UnfreezeAccount_Handler,
+		},
+		{
+			MethodName: "CloseAccount",
+			Handler:    _Ledger_CloseAccount_Handler,
 		},
 		{
 			MethodName: "GetStatement",

@@ -120,6 +120,11 @@ export class Client {
     return this.#caller.executeWrite("unfreezeAccount", request, options);
   }
 
+  /** Ends an account's debits for good, and forwards its money to a successor. */
+  closeAccount(request: RequestOf<"closeAccount">, options: CallOptions = {}): Promise<api.WriteResponse> {
+    return this.#caller.executeWrite("closeAccount", request, options);
+  }
+
   /** Changes the regions that keep an account's rights. */
   setRightsRegions(request: RequestOf<"setRightsRegions">, options: CallOptions = {}): Promise<api.WriteResponse> {
     return this.#caller.executeWrite("setRightsRegions", request, options);

@@ -51,6 +51,7 @@ const (
 	commandDetach      = 81
 	commandSplit       = 82
 	commandRelease     = 90
+	commandForwarding  = 120
 )
 
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
@@ -78,8 +79,8 @@ type Write struct {
 	Answer *Answer
 	// Reservation may be set with a Transaction.
 	Reservation *Reservation
-	// ignoresFreezes marks a write that was confirmed before any freeze that applies now.
-	ignoresFreezes bool
+	// ignoresRestrictions marks a write that was confirmed before any freeze or closure that applies now.
+	ignoresRestrictions bool
 	// evidence is the command that CollectEvidence has produced, if any.
 	evidence   []byte
 	prefetched prefetchedWrite
@@ -193,7 +194,7 @@ func readBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.
 
 // Apply executes the commands of one committed entry. After an error the Ledger must not be used.
 func (l *Ledger) Apply(entry []byte) error {
-	l.results, l.grants = l.results[:0], l.grants[:0]
+	l.results, l.grants, l.forwardings = l.results[:0], l.grants[:0], l.forwardings[:0]
 	if err := l.History.CheckCapacity(); err != nil {
 		return fmt.Errorf("shard %d: %w", l.options.Shard, err)
 	}
@@ -294,6 +295,8 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 		}
 	case commandRelease:
 		l.applyRelease(reader)
+	case commandForwarding:
+		return l.applyForwarding(reader)
 	case commandTrimCredits:
 		l.credits[reader.ReadUvarint(lastShard)].backlog.Trim(reader.ReadUvarint(math.MaxUint64))
 	case commandWatchList, commandWatchedKeys:

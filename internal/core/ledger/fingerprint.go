@@ -75,6 +75,9 @@ func (l *Ledger) appendLookupState(buffer []byte, key postings.AccountKey) []byt
 	for _, field := range [...]uint64{uint64(foundKey), uint64(row.GetIDHash()), uint64(row.GetNewest()), row.GetPostingCount()} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
+	if row.IsClosed() {
+		buffer = append(buffer, l.Accounts.GetEncodedClosure(key)...)
+	}
 	if row.IsFrozen() {
 		buffer = append(buffer, l.Accounts.GetEncodedFreezeList(key)...)
 	}

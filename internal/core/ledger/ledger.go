@@ -87,8 +87,9 @@ type Ledger struct {
 	// holdWorkingSet is that of LoadHoldStates.
 	holdWorkingSet archive.WorkingSet
 
-	results []Result
-	grants  []GrantResult
+	results     []Result
+	grants      []GrantResult
+	forwardings []ForwardingResult
 
 	// Buffers that are reused between calls.
 	creditBatch   [history.ApplyBatchSize]postings.Record
@@ -215,6 +216,9 @@ func (l *Ledger) deriveState(record *postings.Record, account accounts.Row) erro
 		if err := l.Freezes.ApplyFreezeChange(record, account); err != nil {
 			return err
 		}
+	}
+	if record.Kind == postings.KindClosure {
+		l.Accounts.MergeClosure(record, account)
 	}
 	if record.Kind == postings.KindRightsChange || record.Kind == postings.KindHint || account.HasHints() {
 		if l.Accounts.UpdatePlacement(record, account) {

@@ -76,7 +76,7 @@ func (a *Answer) appendTo(entry []byte) []byte {
 }
 
 func (l *Ledger) applyReplay(reader *codec.Reader, settlement *Settlement, returningAmount int64, openMask uint32) error {
-	write := Write{ignoresFreezes: true, Answer: &Answer{
+	write := Write{ignoresRestrictions: true, Answer: &Answer{
 		Bound: TimestampBound(reader.ReadUvarint(uint64(BoundLower))), Timestamp: reader.ReadUint64(),
 		LiftedFreezes: postings.DecodeFreezeList(reader.ReadBytes()), HoldDeadline: reader.ReadUvarint(math.MaxUint64), Settlement: settlement,
 		ReturningAmount: returningAmount, OpenMask: openMask,
@@ -200,7 +200,7 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 		var progress postings.Progress
 		progress, err = l.sumRefunds(write)
 		result = l.checkRefund(write, &progress)
-	case write.Kind == postings.KindRightsChange:
+	case write.Kind == postings.KindRightsChange || write.Kind == postings.KindClosure:
 		write.Derived = binary.LittleEndian.AppendUint64(nil, min(answer.Timestamp, l.clock))
 		result = l.checkWrite(write, write.Account, exists)
 	default:
@@ -247,7 +247,7 @@ func (l *Ledger) replayRefusal(write *Write) (pb.ReplayOutcome, error) {
 }
 
 // LocateAnswer reports whether a summary has the effect of a confirmed write without a record, or whether that is unknown.
-// Openings, freezes and rights changes keep their records in a summarized period.
+// Openings, freezes, closures and rights changes keep their records in a summarized period.
 func (l *Ledger) LocateAnswer(write *postings.Posting, answer *Answer) (isSummarized, isAmbiguous bool) {
 	mayBeHidden := func(after cut.Timestamp) bool {
 		return l.Restores.MayHidePaymentsAfter(after) && l.Restores.MayHideName(&write.PaymentName, after)

@@ -86,6 +86,8 @@ func (l *Ledger) prepareWrite(write *Write, exists bool) (result Result, err err
 		result, err = l.prepareSettlement(write, exists)
 	case write.Kind.ChangesFreezes():
 		result, err = l.prepareFreezeChange(write, exists)
+	case write.Kind == postings.KindClosure:
+		result = l.prepareClosure(write, exists)
 	case write.Kind == postings.KindRefund:
 		result, err = l.prepareRefund(write, exists)
 	case write.Kind == postings.KindOpening && write.OpensFrozen:
@@ -159,10 +161,13 @@ func (l *Ledger) checkWrite(write *Write, key postings.AccountKey, exists bool) 
 	if !write.paysCurrency(account.GetCurrency()) {
 		return Result{Refusal: pb.Reason_currency_mismatch}
 	}
-	if write.Kind == postings.KindDeposit || write.Kind == postings.KindRightsChange || write.Kind.ChangesFreezes() {
+	if write.Kind == postings.KindDeposit || write.Kind == postings.KindRightsChange || write.Kind.ChangesFreezes() || write.Kind == postings.KindClosure {
 		return Result{}
 	}
-	if account.IsFrozen() && !write.ignoresFreezes {
+	if account.IsClosed() && !write.ignoresRestrictions {
+		return Result{Refusal: pb.Reason_account_closed}
+	}
+	if account.IsFrozen() && !write.ignoresRestrictions {
 		return Result{Refusal: pb.Reason_account_frozen}
 	}
 	if share := l.Accounts.GetLocalShare(key, account).AddAmount(-write.Reserve); share.Clamp() >= write.Amount {

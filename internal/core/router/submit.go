@@ -25,6 +25,8 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 		done(index, wire.NewJoiningFailure(r.turn.Cluster.Regions[r.turn.Region].Name))
 	case request.Operation == wire.Operation_TRANSACTION && r.turn.ClusterVersion < version.V6:
 		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, version.Require(r.turn.ClusterVersion, version.V6, "a transaction").Error()))
+	case request.Operation == wire.Operation_CLOSE && r.turn.ClusterVersion < version.V6:
+		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, version.Require(r.turn.ClusterVersion, version.V6, "a closure").Error()))
 	case !request.IsWrite() && r.countPending() >= maxPendingCallsForReads,
 		!isPriority && request.IsFreezeChange() && (r.admission.activeFreezeCount >= maxActiveFreezes || r.countPending() >= maxPendingCallsForReads),
 		!isPriority && !r.admission.admitRequest(request.Client, r.countPending()) && !r.admission.isWriteLoadLight(request, r.countPending()):

@@ -21,6 +21,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/shard/barrier"
 	"woodhaven.example/escrowdb/internal/core/shard/borrow"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/shard/closure"
 	"woodhaven.example/escrowdb/internal/core/shard/credit"
 	"woodhaven.example/escrowdb/internal/core/shard/forward"
 	"woodhaven.example/escrowdb/internal/core/shard/query"
@@ -84,6 +85,8 @@ type Leader struct {
 	hintFences    hintFences
 	// acknowledgements has, by member, its own component of the first marker in this term that depends on this region.
 	acknowledgements cut.Vector
+	// shareForwarder moves the shares of closed accounts, and forwarder the calls with another region's ID.
+	shareForwarder *closure.Forwarder
 	// pausedWrites wait for the end of a pause.
 	pausedWrites []*call.Operation
 
@@ -135,6 +138,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 	})
 	l.forwarder = forward.New(forward.NewEnvironment(context), l.links, l.reply)
 	l.createTransactionParts()
+	l.shareForwarder = l.newShareForwarder()
 	l.reader = query.NewReader(query.NewEnvironment(context), state, l.replyToRead)
 	l.archiving = archiving.NewPlanner(archiving.NewEnvironment(context), l.outbox, state, l.proposer, l.links)
 	l.expiry = holdExpiry{turn: context, ledger: state, proposer: l.proposer}
@@ -172,6 +176,7 @@ func (l *Leader) observeApplied() {
 	l.admission.ObserveApplied(l.proposed[:len(writeResults)], commitLatency)
 	l.proposed = slices.Delete(l.proposed, 0, len(writeResults))
 	l.lender.FinishGrants(grantResults)
+	l.shareForwarder.ObserveApplied()
 	l.resumeHintWaiters()
 	l.participant.PollWaiters()
 	l.expiry.observeApplied(isLate)
@@ -218,6 +223,9 @@ func (l *Leader) handleTick() {
 	l.checkHistoryCapacity()
 	l.expiry.handleTick(l.archiving.GetHorizon())
 	l.progress.handleTick()
+	if !l.isHistoryFull && !l.isDisputed() {
+		l.shareForwarder.Tick()
+	}
 	l.reader.Tick()
 }
 

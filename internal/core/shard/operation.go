@@ -31,7 +31,7 @@ func (l *Leader) ServeCall(from call.Caller, received *wire.Call) {
 		return
 	}
 	var decision admission.Decision
-	if operation.Operation == wire.Operation_TRANSACTION {
+	if operation.Operation == wire.Operation_TRANSACTION || operation.Operation == wire.Operation_CLOSE { // Both first wait for another shard.
 		decision = l.transactions.AdmitTransaction(operation)
 	} else {
 		decision = l.admission.AdmitWrite(operation)
@@ -73,7 +73,7 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 	switch operation.Operation {
 	case wire.Operation_OPEN, wire.Operation_DEPOSIT, wire.Operation_WITHDRAW, wire.Operation_TRANSFER,
 		wire.Operation_HOLD, wire.Operation_ADJUST_HOLD, wire.Operation_CAPTURE, wire.Operation_VOID, wire.Operation_REFUND,
-		wire.Operation_FREEZE, wire.Operation_UNFREEZE, wire.Operation_SET_RIGHTS_REGIONS, wire.Operation_TRANSACTION:
+		wire.Operation_FREEZE, wire.Operation_UNFREEZE, wire.Operation_SET_RIGHTS_REGIONS, wire.Operation_TRANSACTION, wire.Operation_CLOSE:
 		l.serveWrite(operation)
 	case wire.Operation_RESERVE:
 		if !l.participant.DeferReservation(operation) {
@@ -118,6 +118,8 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 		l.handleReadError(operation, l.reader.ReplyWithPostings(operation))
 	case wire.Operation_RESOLVE_PAYEE:
 		l.servePayeeLookup(operation)
+	case wire.Operation_RESOLVE_SUCCESSOR:
+		l.serveRead(operation, l.replyWithPayee)
 	case wire.Operation_WAIT_FOR_CUT:
 		l.serveAfterCut(operation, operation.Token, l.reader.ReplyWithPosition)
 	case wire.Operation_AWAIT_COVERAGE:

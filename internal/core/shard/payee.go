@@ -125,7 +125,10 @@ func (l *Leader) servePayeeLookup(operation *call.Operation) {
 
 func (l *Leader) replyWithPayee(operation *call.Operation) {
 	key, _ := l.ledger.Accounts.FindAccount([]byte(operation.Account))
-	l.reply(operation, &wire.Response{Payee: &wire.ResolvedPayee{
-		Key: uint32(key), Currency: uint32(l.ledger.Accounts.GetCurrency(key)), Clock: l.ledger.GetClock(),
-	}})
+	payee := &wire.ResolvedPayee{Key: uint32(key), Currency: uint32(l.ledger.Accounts.GetCurrency(key)), Clock: l.ledger.GetClock()}
+	if operation.Operation == wire.Operation_RESOLVE_SUCCESSOR {
+		closure, _ := l.ledger.Accounts.FindClosure(key)
+		payee.Successor, payee.ClosureTimestamp = closure.SuccessorID, closure.DecisionTime
+	}
+	l.reply(operation, &wire.Response{Payee: payee})
 }

@@ -11,7 +11,8 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// progressTracker withholds the confirmation of a freeze or unfreeze until every reachable region has applied it, and lists those that have.
+// progressTracker withholds the confirmation of a freeze, unfreeze or closure until every reachable region has applied it, and lists those
+// that have.
 type progressTracker struct {
 	clock    *turn.Clock
 	topology *turn.Topology
@@ -29,7 +30,7 @@ type progressWaiter struct {
 
 // withholdReply takes over response if it confirms such a write to a client and lists no regions yet.
 func (t *progressTracker) withholdReply(operation *call.Operation, response *wire.Response) bool {
-	if !operation.IsFreezeChange() || response.Code != wire.Code_OK || response.Reason != pb.Reason_none || response.Regions != nil || operation.Caller.IsRegion {
+	if !operation.ListsRegions() || response.Code != wire.Code_OK || response.Reason != pb.Reason_none || response.Regions != nil || operation.Caller.IsRegion {
 		return false
 	}
 	key, _ := t.ledger.Accounts.FindAccount([]byte(operation.Account))

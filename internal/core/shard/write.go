@@ -47,6 +47,8 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 		l.resolveOriginal(operation)
 	case operation.Operation == wire.Operation_UNFREEZE:
 		l.proposeUnfreeze(operation)
+	case operation.Operation == wire.Operation_CLOSE:
+		l.resolveSuccessor(operation)
 	case operation.Operation == wire.Operation_TRANSACTION:
 		l.resolveLegs(operation)
 	default:
@@ -96,6 +98,10 @@ func (l *Leader) buildWrite(operation *call.Operation) *ledger.Write {
 			operation.Payees)
 	case wire.Operation_TRANSACTION, wire.Operation_RESERVE:
 		l.buildTransactionWrite(operation, write)
+	case wire.Operation_CLOSE:
+		if write.Kind, l.detailBuffer = postings.KindClosure, append(l.detailBuffer, operation.Payees[0].To...); operation.IsSuccessorClosed {
+			write.MarkSuccessorClosed()
+		}
 	case wire.Operation_FREEZE:
 		write.Kind = postings.KindFreeze
 		write.RefuseAtFreezeLimit()
@@ -233,8 +239,8 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 		}
 		if len(result.PayeeID) > 0 {
 			l.setCapturePayee(operation, result.PayeeID, response)
-		} else if operation.Operation == wire.Operation_HOLD || operation.Operation == wire.Operation_ADJUST_HOLD {
-			// A hold credits no account.
+		} else if operation.Operation == wire.Operation_HOLD || operation.Operation == wire.Operation_ADJUST_HOLD || operation.Operation == wire.Operation_CLOSE {
+			// Neither a hold nor a closure credits an account.
 			operation.ResolvedPayees, response.HoldDeadline = nil, result.HoldDeadline
 		}
 		l.credits.ReplyAfterCredits(operation, response)

@@ -95,6 +95,8 @@ func (s *service) convertBatch(
 			scope = config.ScopeFunding
 		case *pb.Operation_FreezeAccount, *pb.Operation_UnfreezeAccount:
 			scope = config.ScopeFreezes
+		case *pb.Operation_CloseAccount:
+			scope = closureScope
 		case *pb.Operation_Transfer:
 			slot.payees[0] = &slot.payee
 			slot.request.Payees = slot.payees[:]

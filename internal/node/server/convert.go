@@ -71,6 +71,8 @@ func (c *Converter) ConvertOperation(source *pb.Operation, target *wire.Request)
 		return c.ConvertFreezeAccount(request.FreezeAccount, target)
 	case *pb.Operation_UnfreezeAccount:
 		return c.ConvertUnfreezeAccount(request.UnfreezeAccount, target)
+	case *pb.Operation_CloseAccount:
+		return c.ConvertCloseAccount(request.CloseAccount, target)
 	case *pb.Operation_SetRightsRegions:
 		return c.ConvertSetRightsRegions(request.SetRightsRegions, target)
 	case *pb.Operation_GetAccount:
@@ -196,7 +198,7 @@ func (c *Converter) ConvertGetPayment(source *pb.GetPaymentRequest, target *wire
 	if err := c.validateID("account_id", target.Account); err != nil {
 		return err
 	}
-	return c.validateID("payment_id", target.PaymentId)
+	return c.validateLookupID(target.PaymentId)
 }
 
 // ConvertListEntries converts to a LIST_ENTRIES request.

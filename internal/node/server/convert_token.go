@@ -194,7 +194,7 @@ func (c *Converter) formatReadToken(request *wire.Request, state *wire.Position)
 // listCreditedPayees returns the accounts that a write has credited. A hold only names its payee, and a capture need not.
 func listCreditedPayees(request *wire.Request, response *wire.Response) (payees []*pb.Payee, areKnown bool) {
 	kind := response.Payment.GetKind()
-	if response.Reason != pb.Reason_none || request.Operation == wire.Operation_HOLD || kind == pb.PaymentKind_hold {
+	if response.Reason != pb.Reason_none || request.Operation == wire.Operation_HOLD || request.Operation == wire.Operation_CLOSE || kind == pb.PaymentKind_hold {
 		return nil, true
 	}
 	if transaction := response.Payment.GetTransaction(); transaction != nil {

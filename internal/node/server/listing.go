@@ -26,7 +26,7 @@ func (c *Converter) ConvertListHolds(source *pb.ListHoldsRequest, target *wire.R
 // ConvertListRefunds converts to a LIST_REFUNDS request.
 func (c *Converter) ConvertListRefunds(source *pb.ListRefundsRequest, target *wire.Request) error {
 	target.Operation, target.Account, target.Terms = wire.Operation_LIST_REFUNDS, source.GetAccountId(), &wire.Terms{RelatedId: source.GetPaymentId()}
-	if err := c.validateID("payment_id", target.Terms.RelatedId); err != nil {
+	if err := c.validateLookupID(target.Terms.RelatedId); err != nil {
 		return err
 	}
 	return c.convertListing(source.GetPageSize(), source.GetPageToken(), target)

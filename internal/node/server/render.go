@@ -79,7 +79,7 @@ func (c *Converter) fillAccount(state *wire.AccountState, account *pb.Account) *
 	*account = pb.Account{
 		Id: state.Id, Currency: state.Currency, Frozen: state.Frozen, Freezes: state.Freezes, Reference: reference, Metadata: metadata,
 		Balance: state.Balance, Held: state.Held, Available: state.Available, Rights: rights,
-		RightsRegions: state.RightsRegions, PlacementHints: state.PlacementHints,
+		RightsRegions: state.RightsRegions, PlacementHints: state.PlacementHints, Closure: state.Closure,
 	}
 	return account
 }

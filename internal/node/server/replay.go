@@ -154,10 +154,13 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		return newFieldError("replayed_regions.names", regionNames, "expected names of the cluster's regions")
 	case len(source.GetReplayedRegions().GetAccountIds()) > MaxReplayWrites:
 		return newFieldError("replayed_regions.account_ids length", len(source.ReplayedRegions.AccountIds), "expected at most %d", MaxReplayWrites)
+	case len(source.GetShareForwarding().GetExceptAccountIds()) > MaxExceptAccountIDs:
+		return newFieldError("share_forwarding.except_account_ids length", len(source.ShareForwarding.ExceptAccountIds), "expected at most %d", MaxExceptAccountIDs)
 	case source.GetReturningAmount() < 0 || (source.GetReturningAmount() > 0 && source.HoldRemaining != nil):
 		return newFieldError("returning_amount", source.GetReturningAmount(), "expected at least 0, and only without hold_remaining")
 	case answer == nil && source.HoldRemaining == nil && adjusted == nil && settlement == nil:
 		target.Replay = &wire.Replay{IsUnanswered: true, ListsPeriodDigests: source.GetListsPeriodDigests(), ReplayedRegions: source.GetReplayedRegions()}
+		target.Replay.ShareForwarding = source.GetShareForwarding()
 		return nil
 	case answer.GetId() != "" && answer.Id != writeID:
 		return newFieldError("answer.id", answer.Id, "expected the request's ID %q", writeID)
@@ -239,12 +242,13 @@ func RenderReplay(response *wire.Response) *pb.ReplayResult {
 		}
 		return &pb.ReplayResult{
 			Outcome: response.ReplayOutcome, Answer: answer, PeriodDigests: response.PeriodDigests, IsHoldReleased: response.IsHoldReleased,
-			UnpaidAdvances: response.UnpaidAdvances, AccountKey: response.AccountKey,
+			UnpaidAdvances: response.UnpaidAdvances, AccountKey: response.AccountKey, ForwardedCount: response.ForwardedCount,
 		}
 	case response.ReplayOutcome != pb.ReplayOutcome_outcome_unspecified:
 		return &pb.ReplayResult{
 			Outcome: response.ReplayOutcome, Message: response.Message, PeriodDigests: response.PeriodDigests, SurvivingTimestamp: response.SurvivingTimestamp,
 			PaymentChecksum: response.PaymentChecksum, AccountKey: response.AccountKey, UnpaidAdvances: response.UnpaidAdvances,
+			ForwardedCount: response.ForwardedCount,
 		}
 	case response.Code == wire.Code_OK:
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_skipped}

@@ -24,6 +24,8 @@ func getExpectedScope(name string) config.Scope {
 		return config.ScopeRead
 	case normalized == "createaccount" || normalized == "deposit" || normalized == "withdraw":
 		return config.ScopeFunding
+	case normalized == "closeaccount":
+		return config.ScopePayments | config.ScopeFreezes
 	case strings.Contains(normalized, "freeze"):
 		return config.ScopeFreezes
 	default:

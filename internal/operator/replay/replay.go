@@ -64,6 +64,9 @@ type replayer struct {
 	// answered has the writes with an answer, from the record or the ledger, in the order of their timestamps.
 	answered, unanswered []*Write
 	holds                unclosedHolds
+	// endsForwarding has the result of findForwardingEnds, and wasUnfunded the accounts that have had an unfunded write.
+	endsForwarding map[*Write]bool
+	wasUnfunded    map[string]bool
 	// counts is Report.Counts.
 	counts map[string]int
 }
@@ -113,18 +116,35 @@ func (r *replayer) replayWrites() ([]Problem, error) {
 		return nil, err
 	}
 	r.answered = append(r.answered, survivors...)
-	slices.SortStableFunc(r.answered, func(a, b *Write) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	slices.SortStableFunc(r.answered, compareTimestamps)
 	r.holds = listUnclosedHolds(listHoldHistories(r.answered))
-	problems, err := r.sendWrites(r.answered, r.counts)
-	// Each step returns the problems that remain, with its own.
-	for _, step := range []func([]Problem) ([]Problem, error){
-		r.recordSummarizedReplays, r.fundTemporaryDebits, r.completePeriods, r.reconcileHolds, r.repeatUnfreezes, r.addMissingHolds,
-	} {
+	r.endsForwarding, r.wasUnfunded = findForwardingEnds(r.answered), map[string]bool{}
+	writeProblems, err := r.sendWrites(r.answered, r.counts)
+	var problems []Problem
+	for hasForwarded := true; hasForwarded && err == nil; {
+		if writeProblems, err = runSteps(writeProblems, r.recordSummarizedReplays, r.fundTemporaryDebits); err == nil {
+			problems, err = runSteps(slices.Clone(writeProblems), r.completePeriods, r.reconcileHolds, r.repeatUnfreezes, r.addMissingHolds)
+		}
 		if err == nil {
-			problems, err = step(problems)
+			hasForwarded, err = r.forwardShares(problems)
+		}
+		if err == nil && hasForwarded {
+			writeProblems, err = r.resendUnfunded(writeProblems)
 		}
 	}
 	return append(problems, listUnanswered(r.unanswered, survivors)...), err
+}
+
+func compareTimestamps(a, b *Write) int { return cmp.Compare(a.timestamp, b.timestamp) }
+
+// runSteps passes problems through steps, each of which returns those that remain, with its own.
+func runSteps(problems []Problem, steps ...func([]Problem) ([]Problem, error)) (_ []Problem, err error) {
+	for _, step := range steps {
+		if problems, err = step(problems); err != nil {
+			return nil, err
+		}
+	}
+	return problems, nil
 }
 
 // findSurvivors looks up the unanswered holds and follow-ups, on which the state of a hold depends. It returns those that the ledger
@@ -193,7 +213,7 @@ func (r *replayer) sendWrites(writes []*Write, counts map[string]int) (problems 
 		queues := splitByRegion(writes)
 		hasProgress, writes, undecided = false, nil, nil
 		for _, queue := range queues {
-			results, err := r.sendWithExpiries(queue)
+			results, err := r.sendWithForwarding(queue)
 			if err != nil {
 				return nil, err
 			}

@@ -60,19 +60,24 @@ func (r *replayer) fetchFunds(accountIDs []string) (map[string]int64, error) {
 	return funds, nil
 }
 
-// fetchAdvances sends a write without an answer to shard. It uses no account of the record, which may have none there.
 func (r *replayer) fetchAdvances(region, shard int, replayed *pb.ReplayedRegions) ([]*pb.UnpaidAdvance, error) {
+	result, err := r.callShard(region, shard, &pb.AnsweredWrite{ReplayedRegions: replayed})
+	return result.GetUnpaidAdvances().GetAdvances(), err
+}
+
+// callShard sends the options of message to shard, with a write that has no answer. It uses no account of the record, which may have none there.
+func (r *replayer) callShard(region, shard int, message *pb.AnsweredWrite) (*pb.ReplayResult, error) {
 	var id string
 	for number := 0; id == "" || ids.GetShard(id, r.cluster.ShardCount) != shard; number++ {
 		id = fmt.Sprintf("%s.advances-%d", r.cluster.Regions[region].Name, number)
 	}
-	request := &pb.Operation{Request: &pb.Operation_Deposit{Deposit: &pb.DepositRequest{AccountId: id, Id: id, Amount: 1}}}
-	results, err := r.sendBatches(&Write{region: region, message: &pb.AnsweredWrite{Request: request, ReplayedRegions: replayed}})
+	message.Request = &pb.Operation{Request: &pb.Operation_Deposit{Deposit: &pb.DepositRequest{AccountId: id, Id: id, Amount: 1}}}
+	results, err := r.sendBatches(&Write{region: region, message: message})
 	if err != nil {
 		return nil, err
 	}
 	if results[0].GetOutcome() != pb.ReplayOutcome_unanswered {
-		return nil, fmt.Errorf("list the advances of shard %d: %s", shard, results[0].GetMessage())
+		return nil, fmt.Errorf("call shard %d: %s", shard, results[0].GetMessage())
 	}
-	return results[0].GetUnpaidAdvances().GetAdvances(), nil
+	return results[0], nil
 }

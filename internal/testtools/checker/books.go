@@ -110,7 +110,7 @@ func computeAudit(changes []*pb.Payment, cutOff time.Time) *pb.Audit {
 			audit.PaymentCount++
 			inflows[change.GetCurrency()] -= change.GetAmount()
 		case pb.PaymentKind_transfer, pb.PaymentKind_capture, pb.PaymentKind_refund:
-			if change.GetAmount() > 0 { // The first payer of a transaction may have paid nothing.
+			if change.GetAmount() > 0 && !isForwarding(change) { // The first payer of a transaction may have paid nothing.
 				audit.PaymentCount++
 			}
 		default:

@@ -51,17 +51,19 @@ func (w *Write) NewFollowUp(index WriteIndex, kind pb.PaymentKind, id string, am
 }
 
 func hasPayee(kind pb.PaymentKind) bool {
-	return kind == pb.PaymentKind_transfer || kind == pb.PaymentKind_hold || kind == pb.PaymentKind_capture || kind == pb.PaymentKind_refund
+	return kind == pb.PaymentKind_transfer || kind == pb.PaymentKind_hold || kind == pb.PaymentKind_capture || kind == pb.PaymentKind_refund ||
+		kind == pb.PaymentKind_closure
 }
 
 // needsFunds reports whether a kind always spends available money, which a freeze forbids.
 func needsFunds(kind pb.PaymentKind) bool {
-	return kind == pb.PaymentKind_withdrawal || (hasPayee(kind) && kind != pb.PaymentKind_capture)
+	return kind == pb.PaymentKind_withdrawal || (hasPayee(kind) && kind != pb.PaymentKind_capture && kind != pb.PaymentKind_closure)
 }
 
 // isCounted reports whether an audit's payment_count includes the write once it is confirmed.
 func (w *writeRecord) isCounted() bool {
-	return w.amount > 0 && w.getKind() != pb.PaymentKind_opening && w.getKind() != pb.PaymentKind_hold && w.getKind() != pb.PaymentKind_hold_adjustment
+	return w.amount > 0 && w.flags&flagForwarding == 0 &&
+		w.getKind() != pb.PaymentKind_opening && w.getKind() != pb.PaymentKind_hold && w.getKind() != pb.PaymentKind_hold_adjustment
 }
 
 // buildCardOperation returns nil for an opening, deposit, withdrawal or transfer.

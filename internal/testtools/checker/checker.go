@@ -60,6 +60,8 @@ type Checker struct {
 	terms      map[WriteIndex]Terms
 	// appliedTimes has the time of the first answer that listed a region as having applied a write.
 	appliedTimes map[appliedKey]time.Duration
+	// closures lists those of each account, refused ones included.
+	closures map[AccountIndex][]WriteIndex
 	// openings is indexed by AccountIndex.
 	openings []WriteIndex
 
@@ -87,7 +89,7 @@ func New(options Options) *Checker {
 	return &Checker{
 		options: options, pendingIDs: pendingIDs{}, violations: newViolationList(),
 		terms: map[WriteIndex]Terms{}, appliedTimes: map[appliedKey]time.Duration{}, finalBalances: map[AccountIndex][]finalBalance{},
-		successors: map[int]int{},
+		successors: map[int]int{}, closures: map[AccountIndex][]WriteIndex{},
 	}
 }
 

@@ -22,6 +22,8 @@ type rebuiltAccount struct {
 	freezeChanges []*pb.Payment
 	// rightsChange is the opening or rights change whose regions hold.
 	rightsChange *pb.Payment
+	// closure is the one that holds, or nil.
+	closure *pb.Payment
 }
 
 // NewFeedConsumer returns a consumer without accounts. regions is in the order of the configuration.
@@ -74,18 +76,24 @@ func (c *FeedConsumer) applyChange(change *pb.Payment) {
 		}
 	case pb.PaymentKind_freeze, pb.PaymentKind_unfreeze:
 		account.freezeChanges = append(account.freezeChanges, change)
+	case pb.PaymentKind_closure:
+		if account.closure == nil || c.compareChanges(change, account.closure) > 0 {
+			account.closure = change
+		}
 	default:
 	}
 }
 
-// CompareAccount returns an error unless the changes so far give the currency, balance, held amount, freezes and rights regions of actual.
+// CompareAccount returns an error unless the changes so far give the currency, balance, held amount, freezes, rights regions and
+// closure of actual.
 func (c *FeedConsumer) CompareAccount(actual *pb.Account) error {
-	const format = "currency %s, balance %s, held %s, frozen %t by %q, rights regions %q"
+	const format = "currency %s, balance %s, held %s, frozen %t by %q, rights regions %q, closure %q to %q"
 	account := c.getAccount(actual.GetId())
 	freezeIDs := c.listFreezeIDs(account.freezeChanges)
-	rebuilt := fmt.Sprintf(format, account.currency, &account.balance, &account.held, len(freezeIDs) > 0, freezeIDs, c.GetRightsRegions(actual.GetId()))
+	rebuilt := fmt.Sprintf(format, account.currency, &account.balance, &account.held, len(freezeIDs) > 0, freezeIDs, c.GetRightsRegions(actual.GetId()),
+		account.closure.GetId(), account.closure.GetSuccessor())
 	read := fmt.Sprintf(format, actual.GetCurrency(), actual.GetBalance(), actual.GetHeld(), actual.GetFrozen(), getSortedFreezeIDs(actual),
-		actual.GetRightsRegions())
+		actual.GetRightsRegions(), actual.GetClosure().GetId(), actual.GetClosure().GetSuccessor())
 	if read != rebuilt {
 		return fmt.Errorf("account %s has %s, and the feed gives %s", actual.GetId(), read, rebuilt)
 	}

@@ -137,6 +137,9 @@ func (c *Checker) recordState(kind ReadKind, account AccountIndex, attempt Attem
 	if shareSum != available || available+held != balance {
 		report(RuleConservation, "rights, available, held and balance do not add up")
 	}
+	if problem := c.recordClosureState(kind, account, attempt, state.GetClosure()); problem != "" {
+		report(RuleClosure, problem)
+	}
 	c.RecordBalance(kind, account, attempt, balance)
 	return balance
 }

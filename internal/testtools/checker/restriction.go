@@ -29,8 +29,8 @@ func (c *Checker) RecordAppliedRegions(index WriteIndex, attempt Attempt, progre
 }
 
 // addRestrictedDebits makes each confirmed debit of the timeline certain in its owner region from the time at which that had applied one of
-// restrictions. mayBeLifted reports whether a restriction can have ended before the answer to a write.
-func (p *checkPass) addRestrictedDebits(restrictions []WriteIndex, mayBeLifted func(restriction, index WriteIndex) bool) {
+// restrictions. mayBeExempt reports whether a restriction need not have stopped a write, as after an unfreeze.
+func (p *checkPass) addRestrictedDebits(restrictions []WriteIndex, mayBeExempt func(restriction, index WriteIndex) bool) {
 	if len(restrictions) == 0 {
 		return
 	}
@@ -40,7 +40,7 @@ func (p *checkPass) addRestrictedDebits(restrictions []WriteIndex, mayBeLifted f
 			continue
 		}
 		for _, restriction := range restrictions {
-			if at, found := p.findAppliedTime(restriction, write); found && !mayBeLifted(restriction, debit.write) {
+			if at, found := p.findAppliedTime(restriction, write); found && !mayBeExempt(restriction, debit.write) {
 				p.timeline.events = append(p.timeline.events, event{at, uint32(position), 1 << write.owner, eventConfirmed})
 			}
 		}

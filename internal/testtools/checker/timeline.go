@@ -175,6 +175,7 @@ func (p *checkPass) checkAccount(account AccountIndex) {
 	}
 	p.checkSessionReads(account, reads)
 	p.checkFreezes(account)
+	p.checkClosures(account)
 	getSubject := func() string { return p.options.GetAccountID(account) }
 	p.sweepTimeline(getSubject)
 	if len(reads) > 0 && !p.timeline.hasInvalidRead {

@@ -427,7 +427,10 @@ func (v *verifier) verifyRights(sample []AccountIndex) {
 			wasFrozen[write.account] = true
 		}
 	}
-	sample = slices.DeleteFunc(slices.Clone(sample), func(account AccountIndex) bool { return wasFrozen[account] })
+	if !v.verifyClosedAccounts() {
+		return
+	}
+	sample = slices.DeleteFunc(slices.Clone(sample), func(account AccountIndex) bool { return wasFrozen[account] || v.isClosed(account) })
 	regionCount := len(v.options.Regions)
 	for region := range regionCount {
 		var writes []Write

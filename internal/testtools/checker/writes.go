@@ -27,7 +27,7 @@ type Write struct {
 	Account AccountIndex
 	// Amount is the total over all payees, or the opening balance.
 	Amount int64
-	// Payee applies to a transfer without Legs, a hold, a capture, and a refund, whose payee is the original payer.
+	// Payee applies to a transfer without Legs, a hold, a capture, a refund, whose payee is the original payer, and a closure.
 	Payee AccountIndex
 	// Legs lists the distinct payees of a transfer or capture that has several.
 	Legs []Leg
@@ -62,6 +62,8 @@ const (
 	TooManyFreezes
 	AmountBelowCaptured
 	PayeeMismatch
+	AccountClosed
+	SuccessorClosed
 	// Conflict is the error for an ID that was used with another body.
 	Conflict
 	// NotFound is the error of a read for an absent account or payment.
@@ -74,7 +76,7 @@ var outcomeNames = [...]string{
 	"unknown", "confirmed", "insufficient_funds", "rights_unavailable", "account_not_found", "currency_mismatch",
 	"account_frozen", "hold_not_found", "hold_closed", "hold_expired", "amount_exceeds_hold", "payment_not_found",
 	"amount_exceeds_payment", "freeze_id_required", "freeze_not_found", "too_many_freezes", "amount_below_captured", "payee_mismatch",
-	"conflict", "not_found", "invalid",
+	"account_closed", "successor_closed", "conflict", "not_found", "invalid",
 }
 
 // String returns the outcome's name in the API's casing.
@@ -158,6 +160,7 @@ const (
 	flagLocalOnly uint8 = 1 << iota
 	flagRepeated
 	flagFalseRefusal
+	flagForwarding
 	// The others are for the parts of a transaction.
 	flagLaterPart
 	flagOtherLegRefused
@@ -212,6 +215,9 @@ func (c *Checker) RecordWrite(write Write, sentAt time.Duration) WriteIndex {
 	}
 	if write.Terms != nil {
 		c.terms[index] = *write.Terms
+	}
+	if write.Kind == pb.PaymentKind_closure {
+		c.closures[write.Account] = append(c.closures[write.Account], index)
 	}
 	c.writes.append(record)
 	c.pendingIDs.add(index, write.ID)
@@ -401,6 +407,10 @@ func (c *Checker) BuildOperation(write Write) *pb.Operation {
 	case pb.PaymentKind_rights_change:
 		return &pb.Operation{Request: &pb.Operation_SetRightsRegions{SetRightsRegions: &pb.SetRightsRegionsRequest{
 			AccountId: accountID, Id: write.ID, RightsRegions: write.Terms.listRightsRegions(),
+		}}}
+	case pb.PaymentKind_closure:
+		return &pb.Operation{Request: &pb.Operation_CloseAccount{CloseAccount: &pb.CloseAccountRequest{
+			AccountId: accountID, Id: write.ID, Successor: c.options.GetAccountID(write.Payee),
 		}}}
 	case pb.PaymentKind_deposit:
 		return &pb.Operation{Request: &pb.Operation_Deposit{Deposit: &pb.DepositRequest{

@@ -134,6 +134,10 @@ func (a *apiTest) testAccounts(t *testing.T) {
 	require.Equal(t, []string{"eu", "us"}, accounts[0].RightsRegions)
 	require.Len(t, accounts[0].PlacementHints, 1)
 	require.Equal(t, "979", requireResponse[pb.Balance](t, a.us, "GetBalance", &pb.GetBalanceRequest{AccountId: first, Time: timestamppb.New(time.Now().Add(time.Minute))}).Balance)
+
+	closure := a.us.requireConfirmation(t, "CloseAccount", &pb.CloseAccountRequest{AccountId: first, Successor: second})
+	require.Equal(t, closure.Id, requireResponse[pb.Account](t, a.us, "GetAccount", &pb.GetAccountRequest{Id: first}).GetClosure().GetId())
+	require.Equal(t, "account_closed", a.us.requireError(t, "refused", "Withdraw", &pb.WithdrawRequest{AccountId: first, Amount: 1}).Reason)
 }
 
 func (a *apiTest) testPages(t *testing.T) {

@@ -150,6 +150,21 @@ func TestConsoleOverTLS(t *testing.T) {
 		waitUntil(t, "the account is shown as not frozen", func() bool { return b.isVisible("#account") && !b.isVisible("#account-frozen") })
 	})
 
+	t.Run("closed account", func(t *testing.T) {
+		b, id, successorID := openTLSConsole(t, d), openAccount(t, "USD", 500), openAccount(t, "USD", 0)
+		_, err := ledger.CloseAccount(newContext(t), id, successorID, client.WithID("us.closure"))
+		require.NoError(t, err)
+		b.showAccount(id)
+		b.waitForText("#account-closed", "Closed")
+		b.waitForText("#account-details", `(?s)us\.closure.*successor\s*`+regexp.QuoteMeta(successorID)+`\s*applied in\s*us`)
+		b.waitForText("#account-balance", `^\$0\.00$`)
+		b.waitForText("#entries", `transfer us\.forward~\d+ of us\.closure`)
+		b.runScript(`document.querySelector('#entries [data-payment^="us.forward"]').click()`)
+		b.waitForText("#payment-details", `closure\s*us\.closure`)
+		b.runScript(`document.querySelector('#account-details [data-payment]').click()`)
+		b.waitForText("#payment-details", `successor\s*`+regexp.QuoteMeta(successorID))
+	})
+
 	t.Run("newest entry first", func(t *testing.T) {
 		b, id := openTLSConsole(t, d), openAccount(t, "JPY", 1)
 		for amount := int64(2); amount <= 205; amount++ {

@@ -127,6 +127,8 @@ func TestOpenAPIDocumentAgreesWithTheServer(t *testing.T) {
 		{"UnfreezeAccount", `{"id": "us.unfreeze"}`, 200},
 		{"SetPlacementHint", `{}`, 200},
 		{"SetRightsRegions", `{"id": "us.regions", "rights_regions": ["us"]}`, 200},
+		{"CloseAccount", `{"id": "us.invalid"}`, 400},
+		{"CloseAccount", `{"id": "us.closure", "successor": "OTHER"}`, 200},
 		{"ListConfigurationChanges", `{}`, 200},
 		{"BatchGetAccounts", `{"ids": ["ACCOUNT"]}`, 200},
 		{"GetBalance", `{"time": "2027-01-01T00:00:00Z"}`, 200},

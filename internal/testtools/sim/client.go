@@ -110,6 +110,8 @@ func (c *client) sendPayment(sent *payment, region int, timeout time.Duration, a
 			s.checker.RecordLiftedFreezes(sent.index, result.GetWrite().GetLiftedFreezeIds())
 			if sent.IsTransaction() {
 				s.countTransaction(outcome, result.GetWrite().GetTransaction())
+			} else if sent.Kind == pb.PaymentKind_closure || outcome == checker.AccountClosed {
+				s.counters["sim_closure_"+outcome.String()]++
 			} else if sent.Terms != nil || outcome == checker.AccountFrozen || outcome == checker.FreezeIDRequired {
 				s.counters["sim_card_"+outcome.String()]++
 			}

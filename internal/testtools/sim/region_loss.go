@@ -32,6 +32,7 @@ type regionLoss struct {
 	// balances is the expected balance, by account ID.
 	balances map[string]int64
 	tight    tightWorkload
+	closures closureWorkload
 	// lossTime is when the region's nodes stopped. restartTime is 0, or when they restarted in isolation, so that their
 	// timestamps may lag.
 	lossTime, restartTime time.Duration
@@ -62,7 +63,7 @@ func (s *simulation) runRegionLoss(variant lossVariant) {
 	if o := s.operator.retirement; o != nil && s.options.Seed%4 != 3 {
 		l.region = o.successor
 	}
-	l.tight.loss = l
+	l.tight.loss, l.closures.loss = l, l
 	s.logger.Info("region loss", "region", l.region)
 	if l.finalCluster = s.cluster; variant == lossDuringSplit {
 		l.finalCluster = s.operator.split.prepareSplit()
@@ -103,8 +104,9 @@ func (s *simulation) runRegionLoss(variant lossVariant) {
 		// The restore postpones each hold whose timestamp may lag by the age of the oldest.
 		expiryDeadline += s.now - l.restartTime
 	}
+	l.closures.waitUntilForwarded()
 	l.waitForEqualAudits()
-	for _, accountID := range slices.Concat(l.accountIDs, l.tight.accountIDs) {
+	for _, accountID := range slices.Concat(l.accountIDs, l.tight.accountIDs, l.closures.accountIDs) {
 		l.checkAccount(s.random.IntN(len(s.regions)), accountID, expiryDeadline)
 	}
 	s.checkFeedsAfterRestore(l.region)
@@ -134,6 +136,7 @@ func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 	}
 	l.runRound([]*replayedWrite{l.newOpening(l.region), l.newOpening((l.region + 1) % len(s.regions))})
 	l.tight.openAccounts()
+	l.closures.openAccounts()
 	if l.variant == lossWithoutAgreedTime {
 		l.restartWithoutAgreedTime()
 	}
@@ -171,6 +174,7 @@ func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 			l.runRoundWithDeposedLeader(deposed)
 		}
 		l.runRound(l.drawRound())
+		l.closures.runSteps()
 		if l.tight.runSteps(tightStepCount); round == lossRoundCount-1 {
 			l.tight.runLastTransfer()
 		}

@@ -40,6 +40,9 @@ type randomTraffic struct {
 	card accountRange
 	// exchange accounts have only pairs of equal legs; see exchangeAccountCount.
 	exchange accountRange
+	// closing accounts get closures, except for the last few; see sendClosureProbe.
+	closing      accountRange
+	closingCount int
 	// funders pay payees, which spend each credit as soon as it is confirmed.
 	funders, payees accountRange
 	closedSet       []checker.AccountIndex
@@ -71,6 +74,7 @@ func newRandomTraffic(s *simulation) *randomTraffic {
 	t.hasPauses = s.random.drawChance(0.2)
 	t.card, t.exchange = addAccounts("card", cardAccountCount), addAccounts("exchange", exchangeAccountCount)
 	t.funders, t.payees = addAccounts("funder", funderAccountCount), addAccounts("payee", payeeAccountCount)
+	t.closing = addAccounts("closing", closingAccountCount)
 	t.busy, t.late = addAccounts("busy", busyCount), addAccounts("late", lateAccountCount)
 	t.nextLate, t.paymentCounts, t.estimates = t.late.start, make([]int, len(t.accountIDs)), make([]int64, len(t.accountIDs))
 	t.closedSet = t.closed.listAccounts()
@@ -141,6 +145,9 @@ func (t *randomTraffic) sendBurst() {
 		}
 		if random.drawChance(0.6) {
 			t.sendTransactionProbe()
+		}
+		if random.drawChance(0.35) {
+			t.sendClosureProbe()
 		}
 		if random.drawChance(0.08) {
 			t.sendPlacementProbe()

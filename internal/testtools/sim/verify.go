@@ -114,6 +114,9 @@ func (s *simulation) verifyCluster() {
 	s.operator.retirement.waitUntilFinished()
 	s.requireTimelyConvergence()
 	expected := s.resolveOutcomes()
+	if len(s.client.feedReaders) > 0 && s.client.feedReaders[0].recordForwardings() {
+		expected = s.waitForConvergence()
+	}
 	s.operator.waitUntilIdle()
 	for range leaderRotationCount {
 		s.waitUntilRecovered()

@@ -17,8 +17,8 @@ type Account struct {
 	Shares [config.MaxRegions]money.Sum
 	// Held is the sum of all regions' held amounts.
 	Held money.Sum
-	// Frozen is the live value, also in a snapshot.
-	Frozen bool
+	// Frozen and IsClosed are the live values, also in a snapshot.
+	Frozen, IsClosed bool
 	// IsAnnotated means that the account's opening has an annotation.
 	IsAnnotated bool
 	// HasPlacement is false if GetPlacement would return the zero value.
@@ -42,7 +42,7 @@ func (t *Table) GetAccount(key postings.AccountKey) Account {
 	t.foldAccount(key)
 	stored := t.GetRow(key)
 	account := Account{Currency: stored.GetCurrency(), Frozen: stored.IsFrozen(), IsAnnotated: stored[2]&rowAnnotated != 0}
-	account.HasPlacement = stored.HasPlacement()
+	account.HasPlacement, account.IsClosed = stored.HasPlacement(), stored.IsClosed()
 	for region := range t.regionCount {
 		account.Shares[region] = t.GetStoredShare(key, stored, region)
 		account.Held = account.Held.Add(t.getHeld(key, stored, region))
@@ -149,6 +149,9 @@ func (t *Table) ApplyChanges(record *postings.Record, account Row, mayPrecedeFun
 		valid = valid && region < t.regionCount &&
 			(t.addChange(record.Account, account, region, share, held) || len(t.folds) > 0 || mayPrecedeFunding(record.Timestamp))
 	})
+	if account.IsClosed() {
+		t.updateForwardable(record.Account, account)
+	}
 	if !valid {
 		return fmt.Errorf("%w: posting at offset %d of origin %d makes a share or held amount of account %q negative",
 			postings.ErrInvariant, record.Offset, record.Origin, t.getID(record.Account))

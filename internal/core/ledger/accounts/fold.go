@@ -139,6 +139,9 @@ func (t *Table) addToCell(key postings.AccountKey, column int, addition money.Su
 	}
 	if account := t.GetRow(key); column < t.regionCount {
 		t.SetStoredShare(key, account, column, t.GetStoredShare(key, account, column).Add(addition))
+		if account.IsClosed() {
+			t.updateForwardable(key, account)
+		}
 	} else {
 		t.SetHeld(key, account, column-t.regionCount, t.getHeld(key, account, column-t.regionCount).Add(addition))
 	}

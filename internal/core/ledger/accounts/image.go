@@ -31,7 +31,7 @@ func (t *Table) AppendImageAccount(block []byte, key postings.AccountKey, region
 			block = postings.AppendSum(block, t.getHeld(key, account, region))
 		}
 	}
-	return t.appendImagePlacement(t.appendImageFreezes(block, key, account), key, account)
+	return t.appendImageClosure(t.appendImagePlacement(t.appendImageFreezes(block, key, account), key, account), key, account)
 }
 
 func appendImageChain(block []byte, account Row) []byte {
@@ -73,5 +73,6 @@ func (t *Table) LoadImageAccount(reader *codec.Reader, owner, regionCount int, a
 	}
 	t.loadImageFreezes(reader, key, account)
 	t.loadImagePlacement(reader, key, account)
+	t.loadImageClosure(reader, key, account)
 	return nil
 }

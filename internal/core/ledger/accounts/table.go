@@ -44,7 +44,9 @@ const (
 	rowHasRightsRegister = 1 << 45
 	rowHasHints          = 1 << 46
 	rowPlacementFlags    = rowOpenedWithRegions | rowHasRightsRegister | rowHasHints
-	heldMaskShift        = 48
+	// rowClosed means that Table.closures has the account.
+	rowClosed     = 1 << 47
+	heldMaskShift = 48
 )
 
 // GetNewest returns the link of the account's newest posting.
@@ -111,6 +113,7 @@ type Table struct {
 	hints           map[postings.AccountKey][]Hint
 	hintExpiries    *btree.BTreeG[hintExpiry]
 	hintLog         []hintChange
+	closures        closureTable
 	// hasPlacements means that an account has had one of rowPlacementFlags.
 	hasPlacements bool
 	// TimeOrderedFreezes is the cache of listTimeOrderedFreezes.
@@ -136,6 +139,7 @@ func NewTable(region, regionCount int) Table {
 		rightsRegisters:    map[postings.AccountKey]rightsRegister{},
 		hints:              map[postings.AccountKey][]Hint{},
 		hintExpiries:       newHintExpiries(),
+		closures:           newClosureTable(),
 		TimeOrderedFreezes: map[postings.AccountKey][]postings.Freeze{},
 	}
 }

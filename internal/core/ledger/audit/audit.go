@@ -39,11 +39,11 @@ func (a *Auditor) GetAccountAt(key postings.AccountKey, snapshot *Snapshot) (acc
 	return account, exists && err == nil, err
 }
 
-// HasLaterAttributeChange reports whether an account's freezes or rights regions have changed after snapshot, and counts its later hints.
+// HasLaterAttributeChange reports whether an account's freezes, closure or rights regions have changed after snapshot, and counts its later hints.
 // GetAccountAt undoes none of those.
 func (a *Auditor) HasLaterAttributeChange(key postings.AccountKey, snapshot *Snapshot) (hasChange bool, hintCount int, _ error) {
 	err := a.visitUncovered(key, snapshot, func(record *postings.Record) {
-		hasChange = hasChange || record.Kind.ChangesFreezes() || record.Kind == postings.KindRightsChange
+		hasChange = hasChange || record.Kind.ChangesFreezes() || record.Kind == postings.KindRightsChange || record.Kind == postings.KindClosure
 		if record.Kind == postings.KindHint {
 			hintCount++
 		}

@@ -36,6 +36,7 @@ var traitsByKind = [...]kindTraits{
 	KindAdjustment:        writeTraits | traitSummable,
 	KindRightsChange:      writeTraits,
 	KindHint:              0,
+	KindClosure:           writeTraits,
 }
 
 func (k Kind) hasTrait(trait kindTraits) bool { return traitsByKind[k]&trait != 0 }
@@ -51,7 +52,8 @@ func (p *Posting) IsExternal() bool {
 
 // IsPayment reports whether the audit counts p as a payment.
 func (p *Posting) IsPayment() bool {
-	return p.Kind != KindCredit && p.Kind != KindOpening && p.GetBalanceChange() != 0 && p.Role != RoleCompletion && !p.IsSummary()
+	return p.Kind != KindCredit && p.Kind != KindOpening && p.GetBalanceChange() != 0 && p.Role != RoleCompletion && !p.IsSummary() &&
+		!p.IsForwarding()
 }
 
 // IsEntry reports whether p appears in its account's entries and statements.

@@ -12,7 +12,9 @@ func (k Kind) FollowsHold() bool {
 }
 
 // NamesPayees reports whether a request of this kind names payees, which the leader resolves.
-func (k Kind) NamesPayees() bool { return k == KindDebit || k == KindHold || k == KindRefund }
+func (k Kind) NamesPayees() bool {
+	return k == KindDebit || k == KindHold || k == KindRefund || k == KindClosure
+}
 
 // GetSource returns the kind of the write that made p.
 func (p *Posting) GetSource() Kind {

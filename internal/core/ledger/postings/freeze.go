@@ -21,7 +21,7 @@ func (p *Posting) GetNamedFreeze() (named Freeze, isNamed bool) {
 func (k Kind) ChangesFreezes() bool { return k == KindFreeze || k.IsUnfreeze() }
 
 // RestrictsDebits reports whether k makes its account refuse debits.
-func (k Kind) RestrictsDebits() bool { return k == KindFreeze }
+func (k Kind) RestrictsDebits() bool { return k == KindFreeze || k == KindClosure }
 
 // IsUnfreeze reports whether k is an unfreeze of any cluster version.
 func (k Kind) IsUnfreeze() bool { return k == KindUnfreeze || k == KindUnfreezeAll }

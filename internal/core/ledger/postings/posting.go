@@ -44,6 +44,7 @@ const (
 	KindAdjustment        Kind = 25 // the hold's name, then the timeout in nanoseconds or 0
 	KindRightsChange      Kind = 28 // one region index per byte
 	KindHint              Kind = 29 // the region (1 byte), then the duration in seconds
+	KindClosure           Kind = 30 // the successor's ID
 )
 
 // The first byte of an encoded posting holds its Kind, its nameEncoding, and whether flags follow Amount. For a

@@ -31,6 +31,8 @@ const (
 	reasonTooManyFreezes       StoredReason = 14
 	reasonAmountBelowCaptured  StoredReason = 15
 	reasonPayeeMismatch        StoredReason = 16
+	reasonAccountClosed        StoredReason = 17
+	reasonSuccessorClosed      StoredReason = 18
 )
 
 var apiReasons = [...]pb.Reason{
@@ -51,6 +53,8 @@ var apiReasons = [...]pb.Reason{
 	reasonTooManyFreezes:       pb.Reason_too_many_freezes,
 	reasonAmountBelowCaptured:  pb.Reason_amount_below_captured,
 	reasonPayeeMismatch:        pb.Reason_payee_mismatch,
+	reasonAccountClosed:        pb.Reason_account_closed,
+	reasonSuccessorClosed:      pb.Reason_successor_closed,
 }
 
 // ToStoredReason panics if apiReasons lacks reason, which a test rules out for every value of the API.

@@ -22,10 +22,10 @@ func (p *Posting) GetRightsRegions() (regions []byte) {
 	return regions
 }
 
-// GetDecisionTime returns the timestamp that orders a rights change among those of its account. A replay keeps that of the
+// GetDecisionTime returns the timestamp that orders a rights change or a closure among those of its account. A replay keeps that of the
 // lost write in Derived, so that it does not undo a later change.
 func (p *Posting) GetDecisionTime() cut.Timestamp {
-	if p.Kind == KindRightsChange && len(p.Derived) == 8 {
+	if (p.Kind == KindRightsChange || p.Kind == KindClosure) && len(p.Derived) == 8 {
 		return binary.LittleEndian.Uint64(p.Derived)
 	}
 	return p.Timestamp

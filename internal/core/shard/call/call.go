@@ -41,6 +41,8 @@ type Operation struct {
 	PayeeStorage   [1]ledger.Payee
 	// OriginalAmount is what the payment that a refund follows gave the account.
 	OriginalAmount int64
+	// IsSuccessorClosed is set for a closure that must be refused for that reason.
+	IsSuccessorClosed bool
 	// Response is withheld while UncommittedCredits is positive.
 	Response           *wire.Response
 	UncommittedCredits int

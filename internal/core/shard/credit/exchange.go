@@ -107,13 +107,14 @@ func NewExchange(environment Environment, messages *outbox.Outbox, state *ledger
 		exchange.peers[shard] = creditPeer{sender: stream.NewSender(start), trimmed: start, proposed: state.GetCreditCursor(shard)}
 		exchange.peers[shard].watches.stored = state.GetWatchList(shard)
 		if len(backlog.Records) > 0 {
-			exchange.markSending(shard)
+			exchange.MarkSending(shard)
 		}
 	}
 	return exchange
 }
 
-func (e *Exchange) markSending(shard int) {
+// MarkSending must be called once an entry has added a credit for shard, unless ReplyAfterCredits is.
+func (e *Exchange) MarkSending(shard int) {
 	if peer := &e.peers[shard]; !peer.isSending {
 		peer.isSending, e.sending = true, append(e.sending, shard)
 	}
@@ -158,7 +159,7 @@ func (e *Exchange) ReplyAfterCredits(operation *call.Operation, response *wire.R
 				operation.UncommittedCredits++
 				peer.waiters = append(peer.waiters, operation)
 			}
-			e.markSending(payee.Shard)
+			e.MarkSending(payee.Shard)
 		}
 	}
 	if operation.Response = response; operation.UncommittedCredits == 0 {

@@ -33,6 +33,7 @@ var paymentKinds = map[postings.Kind]pb.PaymentKind{
 	postings.KindRefund:     pb.PaymentKind_refund,
 	postings.KindFreeze:     pb.PaymentKind_freeze,
 	postings.KindUnfreeze:   pb.PaymentKind_unfreeze,
+	postings.KindClosure:    pb.PaymentKind_closure,
 
 	postings.KindRightsChange:      pb.PaymentKind_rights_change,
 	postings.KindUnfreezeAll:       pb.PaymentKind_unfreeze,
@@ -94,6 +95,9 @@ func (r *Reader) describeAccount(state *wire.AccountState, accountID string, acc
 	if account.HasPlacement {
 		r.describePlacement(state)
 	}
+	if account.IsClosed {
+		state.Closure = r.describeClosure(accountID)
+	}
 	if account.Frozen {
 		state.Freezes, err = r.describeFreezes(accountID)
 	}
@@ -117,6 +121,11 @@ func (r *Reader) DescribePayment(record *postings.Record) *pb.Payment {
 	payment.TokenName, payment.ReplayTokenName = describeAuthor(record)
 	payment.RightsRegions = r.describeRegions(record.GetRightsRegions())
 	r.describeFreezeChange(record, payment)
+	if record.Kind == postings.KindClosure {
+		payment.Successor = new(string(record.Detail))
+	} else if record.IsForwarding() {
+		payment.RelatedId = payment.Reference
+	}
 	payment.Transaction = record.DecodeTransaction()
 	if record.IsRefused() {
 		payment.Status, payment.AccountId, payment.AmountLimit = pb.Status_refused, string(record.AccountID), record.GetAmountLimit()
@@ -164,6 +173,9 @@ func (r *Reader) describeEntry(record *postings.Record) *pb.Entry {
 	}
 	entry.Reference, entry.Metadata = annotation.Decode(record.Annotation)
 	entry.TokenName, entry.ReplayTokenName = describeAuthor(record)
+	if record.IsForwarding() {
+		entry.RelatedId = entry.Reference
+	}
 	if record.Kind == postings.KindCredit {
 		entry.Counterparty = string(record.Detail)
 	} else if len(entry.Payees) == 1 {

@@ -4,11 +4,12 @@ import {createBar, createElement, createUserText, getElement, getInput, getRegio
 import {describeStaleness, formatMoney, formatTime} from './format.js';
 import {getSelection, updateSelection} from './location.js';
 import {describeLag} from './regions.js';
-import {createEntryRow, createHoldRow} from './rows.js';
+import {createAccountLink, createEntryRow, createHoldRow, createPaymentLink} from './rows.js';
 import {listRegions} from './samples.js';
 
 /** @typedef {{id: string, time: string, reference?: string}} Freeze */
-/** @typedef {import('./rows.js').Annotated & {id: string, currency: string, balance: string, held: string, available: string, frozen: boolean, freezes?: Freeze[], rights: Record<string, string>, rights_regions?: string[]}} Account */
+/** @typedef {{id: string, successor: string, time: string, regions: {applied: string[], pending: string[]}}} Closure */
+/** @typedef {import('./rows.js').Annotated & {id: string, currency: string, balance: string, held: string, available: string, frozen: boolean, freezes?: Freeze[], closure?: Closure, rights: Record<string, string>, rights_regions?: string[]}} Account */
 /** @typedef {{entries?: import('./rows.js').Entry[], holds?: import('./rows.js').Hold[], next_page_token?: string, failure?: string}} Page */
 
 const pageSize = 100;
@@ -134,11 +135,13 @@ export class AccountView {
     const {currency, balance, rights} = account;
     getElement('account-name').textContent = account.id;
     getElement('account-frozen').hidden = !account.frozen;
+    getElement('account-closed').hidden = !account.closure;
     updateChildren(getElement('account-freezes'), (account.freezes ?? []).map(createFreezeItem));
     getElement('account-balance').textContent = formatMoney(balance, currency);
     renderDetails(getElement('account-details'), [
       ['available', formatMoney(account.available, currency)], ['held', formatMoney(account.held, currency)],
       ['rights regions', account.rights_regions?.join(', ') ?? ''], ['reference', createUserText(account.reference)],
+      ...listClosureDetails(account),
     ], account.metadata);
     const regions = this.report ? listRegions(this.report) : [];
     updateChildren(getElement('rights'), regions.map((region, index) => createElement('div', {'data-rights': region}, region,
@@ -170,6 +173,15 @@ function renderHolds({holds = [], next_page_token: nextPageToken, failure}) {
   updateRows('holds', holds.map(createHoldRow));
   const note = nextPageToken ? 'Older holds are open too: run escrowdb hold list.' : holds.length === 0 ? 'None' : '';
   Object.assign(getElement('holds-message'), {textContent: failure ?? note, className: failure ? 'warning' : 'muted'});
+}
+
+/** @type {(account: Account) => [string, string | HTMLElement][]} */
+function listClosureDetails({id, closure}) {
+  if (!closure) return [];
+  return [
+    ['closure', createPaymentLink(id, closure.id)], ['closed at', `${formatTime(closure.time)} UTC`], ['successor', createAccountLink(closure.successor)],
+    ['applied in', closure.regions.applied.join(', ')], ['may still take debits in', closure.regions.pending.join(', ')],
+  ];
 }
 
 /** @type {(freeze: Freeze) => HTMLElement} */

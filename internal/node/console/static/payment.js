@@ -10,7 +10,7 @@ import {describeConfirmation, listLegDetails} from './transaction.js';
 /**
  * @typedef {import('./rows.js').Annotated & {id: string, status: string, reason: string, account_id: string, kind: string, amount: string,
  *   payees: import('./rows.js').Payee[], time: string, related_id: string, currency: string, released: string, excess?: string,
- *   amount_limit?: string, token_name?: string, transaction?: import('./transaction.js').Transaction}} Payment
+ *   amount_limit?: string, token_name?: string, successor?: string, transaction?: import('./transaction.js').Transaction}} Payment
  */
 
 const maxRefundCount = 1000;
@@ -146,11 +146,12 @@ function renderPayment(payment, {sentence, currency}, {summary, refunds}) {
   Object.assign(getElement('payment-outcome'), {textContent: sentence, className: payment.status === 'confirmed' ? 'good' : 'bad'});
   /** @type {(amount?: string) => string} */
   const formatUnlessZero = (amount = '0') => (amount === '0' ? '' : formatMoney(amount, currency));
-  const relatedName = {refund: 'original', unfreeze: 'freeze'}[payment.kind] ?? 'hold';
+  const relatedName = {refund: 'original', unfreeze: 'freeze', transfer: 'closure'}[payment.kind] ?? 'hold';
   renderDetails(getElement('payment-details'), [
     ['ID', payment.id], ['time', `${formatTime(payment.time)} UTC`], ['account', createAccountLink(accountId)],
     [payees.length > 1 ? 'payees' : 'payee', payees.length > 0 ? createElement('span', {}, ...listPayees(payees, currency)) : ''],
     [relatedName, relatedId && createPaymentLink(payment.kind === 'refund' ? payees[0].to : accountId, relatedId)],
+    ['successor', payment.successor ? createAccountLink(payment.successor) : ''],
     ...listLegDetails(payment.transaction),
     ['released', formatUnlessZero(payment.released)], ['beyond the hold', formatUnlessZero(payment.excess)],
     ['reason', payment.reason], ['token', payment.token_name ?? ''], ['reference', createUserText(payment.reference)],

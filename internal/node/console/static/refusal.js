@@ -15,7 +15,8 @@ export async function explainRefusal(payment, apiPrefix) {
   const leg = legIndex === undefined ? undefined : payment.transaction?.legs[legIndex];
   if (leg) payment = {...payment, account_id: leg.from, payees: [{to: leg.to, amount: leg.requested_amount}]};
   const needsPayees = ['account_not_found', 'currency_mismatch'].includes(payment.reason);
-  const accountIds = [payment.account_id, ...(needsPayees ? payment.payees.map((payee) => payee.to) : [])];
+  const payeeIds = payment.successor ? [payment.successor] : payment.payees.map((payee) => payee.to);
+  const accountIds = [payment.account_id, ...(needsPayees ? payeeIds : [])];
   const accounts = await Promise.all(accountIds.map((id) => callApi(`${getAccountPath(apiPrefix, id)}?allow_pending_credits=true`).then(
     (account) => ({id, currency: /** @type {string} */ (account.currency), isMissing: false}),
     (error) => ({id, currency: '', isMissing: hasStatus(error, 404)}))));
@@ -50,6 +51,8 @@ function describeCause(payment, accounts, currency) {
     case 'currency_mismatch':
       return `the currencies differ: ${accounts.map((account) => `${account.id} has ${account.currency || 'an unknown one'}`).join(', ')}`;
     case 'account_frozen': return `${accountId} was frozen`;
+    case 'account_closed': return `${accountId} was closed`;
+    case 'successor_closed': return `its successor ${payment.successor} was closed`;
     case 'hold_not_found': return `${accountId} had no confirmed hold ${relatedId}`;
     case 'hold_closed': return payment.kind === 'hold' ? 'its void had arrived first' : `hold ${relatedId} had been captured or voided`;
     case 'hold_expired': return `hold ${relatedId} had expired`;

@@ -26,7 +26,7 @@
 
 const onTimeSeconds = 0.03;
 const writeOperations = new Set([
-  'open', 'deposit', 'withdraw', 'transfer', 'transaction', 'hold', 'adjust_hold', 'capture', 'void', 'refund', 'freeze', 'unfreeze', 'set_rights_regions',
+  'open', 'deposit', 'withdraw', 'transfer', 'transaction', 'hold', 'adjust_hold', 'capture', 'void', 'refund', 'freeze', 'unfreeze', 'close', 'set_rights_regions',
 ]);
 /** @type {Record<string, Outcome>} */
 const finalOutcomes = {ok: 'confirmed', refused: 'refused'};

@@ -117,6 +117,8 @@ func (c *openClient) callMethod(ctx context.Context, request proto.Message, opti
 		return c.FreezeAccount(ctx, r.AccountId, options...)
 	case *pb.UnfreezeRequest:
 		return c.UnfreezeAccount(ctx, r.AccountId, options...)
+	case *pb.CloseAccountRequest:
+		return c.CloseAccount(ctx, r.AccountId, r.Successor, options...)
 	case *pb.SetRightsRegionsRequest:
 		return c.SetRightsRegions(ctx, r.AccountId, r.RightsRegions, options...)
 	case *pb.PlacementHint:

@@ -1,0 +1,44 @@
+package plantedbugs
+
+func init() {
+	const forwarder = "core/shard/closure/forwarder.go"
+	plantedBugs = append(plantedBugs,
+		plantedBug{"closed_account_pays", "partition", []substitution{
+			{"core/ledger/write.go", "if account.IsClosed() && ", "if false && "},
+		}},
+		plantedBug{"last_arriving_closure_holds", "partition", []substitution{
+			{"core/ledger/accounts/closure.go", "current.Origin)) >= 0 {", "current.Origin)) >= -1 {"},
+		}},
+		plantedBug{"forward_frozen_account", "partition", []substitution{
+			{"core/ledger/accounts/closure.go", " && !account.IsFrozen() {", " {"},
+			{"core/ledger/closure.go", " || l.Accounts.GetRow(key).IsFrozen() {", " {"},
+		}},
+		plantedBug{"forward_reserved_money", "partition", []substitution{
+			{"core/ledger/closure.go", "l.getSpendableShare(key).Clamp()", "l.Accounts.GetShare(key, l.options.Region)"},
+		}},
+		plantedBug{"forward_around_a_cycle", "partition", []substitution{
+			{forwarder, `case next == "" || isLater ||`, `case next != "-" || isLater ||`},
+		}},
+		plantedBug{"every_account_of_a_cycle_keeps_its_money", "partition", []substitution{
+			{forwarder, `|| isLater ||`, `|| isLater && false ||`},
+		}},
+		plantedBug{"cut_splits_forwarding", "partition", []substitution{
+			{forwarder, "f.SendCredits(result.SuccessorShard)", ""},
+		}},
+		plantedBug{"image_drops_closure", "kill,power_loss", []substitution{
+			{"core/ledger/accounts/closure.go", "t.closures.encoded[key] = append([]byte{}, reader.ReadBytes()...)", "reader.ReadBytes()"},
+		}},
+		plantedBug{"closure_accepts_closed_successor", "partition", []substitution{
+			{"core/ledger/closure.go", "len(write.Derived) > 0 {", "len(write.Derived) > 1 {"},
+		}},
+		plantedBug{"replay_forwards_nothing", "restore", []substitution{
+			{"operator/replay/closure.go", "hasProgress := true; hasProgress;", "hasProgress := false; hasProgress;"},
+		}},
+		plantedBug{"replayed_freeze_precedes_forwarding", "restore", []substitution{
+			{"operator/replay/closure.go", "ends[write] = true", "ends[write] = false"},
+		}},
+	)
+	scenarioBugs = append(scenarioBugs, plantedBug{"closed_region_forwards", "", []substitution{
+		{forwarder, "if !f.Cluster.IsClosed(f.Region) {", "if true {"},
+	}})
+}

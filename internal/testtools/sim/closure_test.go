@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+func (r *clockRun) closeAccount(region int, accountID, successorID string) *pb.WriteResponse {
+	r.t.Helper()
+	answer := r.executeOperation(region, `{"close_account": {"account_id": %q, "id": %q, "successor": %q}}`, accountID, r.newID(region), successorID).GetWrite()
+	require.Equal(r.t, "none", answer.GetReason().String())
+	return answer
+}
+
+// requireBalancesEverywhere takes the balances of us.payer, us.shop and us.other.
+func (r *clockRun) requireBalancesEverywhere(expected ...string) {
+	r.t.Helper()
+	for region := range r.regions {
+		var balances []string
+		for _, accountID := range []string{"us.payer", "us.shop", "us.other"} {
+			balances = append(balances, r.executeOperation(region, `{"get_account": {"id": %q}}`, accountID).GetAccount().GetBalance())
+		}
+		require.Equal(r.t, expected, balances, "region %d", region)
+	}
+}
+
+// newClosureRun has 1000 of us.payer in us, and as many in eu, which is cut off.
+func newClosureRun(t *testing.T) *clockRun {
+	r := newClockRun(t, 2)
+	r.waitUntilRecovered()
+	for _, accountID := range []string{"us.payer", "us.shop", "us.other"} {
+		r.requireWrite(regionUS, pb.Reason_none, `{"create_account": {"id": %q, "currency": "USD"}}`, accountID)
+	}
+	r.runFor(time.Second)
+	r.setBlockedCount(regionEU, 1)
+	r.depositFunds(regionUS)
+	r.depositFunds(regionEU)
+	return r
+}
+
+func TestConcurrentClosuresEndWithTheLaterSuccessor(t *testing.T) {
+	r := newClosureRun(t)
+	require.Equal(t, []string{"eu"}, r.closeAccount(regionUS, "us.payer", "us.shop").GetRegions().GetPending())
+	later := r.closeAccount(regionEU, "us.payer", "us.other")
+	r.setBlockedCount(regionEU, 0)
+	r.runFor(convergenceLimit)
+	r.depositFunds(regionUS)
+	r.runFor(time.Second)
+	r.requireBalancesEverywhere("0", "1000", "2000")
+	closure := r.executeOperation(regionUS, `{"get_account": {"id": "us.payer"}}`).GetAccount().GetClosure()
+	require.Equal(t, later.GetId(), closure.GetId())
+	require.Equal(t, []string{"us", "eu"}, closure.GetRegions().GetApplied())
+}
+
+func TestCycleOfClosuresKeepsItsMoneyUntilAnotherSuccessor(t *testing.T) {
+	r := newClosureRun(t)
+	r.closeAccount(regionUS, "us.payer", "us.shop")
+	r.closeAccount(regionEU, "us.shop", "us.payer")
+	r.setBlockedCount(regionEU, 0)
+	r.runFor(convergenceLimit)
+	r.requireBalancesEverywhere("0", "2000", "0")
+	require.Contains(t, r.listAlarms(regionUS), `the closed account "us.shop" keeps its balance, since its successor "us.payer" is closed in turn, `+
+		"and leads back to it; close it again with another successor")
+	r.closeAccount(regionUS, "us.shop", "us.other")
+	r.runFor(2 * time.Second)
+	r.requireBalancesEverywhere("0", "0", "2000")
+}
+
+func TestFrozenAccountForwardsOnlyAfterItsUnfreeze(t *testing.T) {
+	r := newClosureRun(t)
+	r.setBlockedCount(regionEU, 0)
+	r.requireWrite(regionUS, pb.Reason_none, `{"freeze_account": {"account_id": "us.payer", "id": "us.freeze"}}`)
+	r.closeAccount(regionUS, "us.payer", "us.shop")
+	r.runFor(convergenceLimit)
+	r.requireBalancesEverywhere("2000", "0", "0")
+	r.requireWrite(regionEU, pb.Reason_none, `{"unfreeze_account": {"account_id": "us.payer", "id": "eu.unfreeze"}}`)
+	r.runFor(time.Second)
+	r.requireBalancesEverywhere("0", "2000", "0")
+}
+
+// The closure of eu survives, and us applies it before the replay of a debit that it had confirmed without it.
+func TestClosedRegionKeepsAShareForItsLostDebits(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixture(t, `deposit {account_id: "us.b" id: "us.funding" amount: 100}`)
+	f.confirmWrites(regionEU, `close_account {account_id: "us.b" id: "eu.closure" successor: "us.a"}`)
+	lost := f.confirmWrite(`withdraw {account_id: "us.b" id: "us.lost" amount: 30}`)
+	f.loseAndRestore()
+	require.Equal(t, "us.a", f.readAccount("us.b").GetClosure().GetSuccessor())
+	require.Empty(t, f.replayLines(lost))
+	f.openRegion(regionUS)
+	f.runFor(2 * time.Second)
+	require.Equal(t, "9070", f.readAccount("us.a").Balance)
+}
+
+func TestSummarizedForwardingTransferNeedsNoReplay(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixture(t)
+	writes := []*replayedWrite{
+		f.confirmWrite(`deposit {account_id: "us.b" id: "us.first" amount: 100}`),
+		f.confirmWrite(`close_account {account_id: "us.b" id: "us.closure" successor: "us.a"}`),
+		f.confirmWrite(`deposit {account_id: "us.b" id: "us.second" amount: 5}`),
+	}
+	f.summarizeAndRestore()
+	require.True(t, f.hasUnreplayedWrites())
+	require.Empty(t, f.replayLines(writes...))
+	require.False(t, f.hasUnreplayedWrites())
+	require.Equal(t, "9105", f.readAccount("us.a").Balance)
+}
