@@ -20,7 +20,7 @@ through Netty's public `SslContext`. It has not been run with upstream's jars.
 
 ## Structure
 
-- **No stub is generated.** The client finds an RPC by its request's descriptor, and `id`, `hold_id`, `page_token` and `durability` by their names. `ListAccounts` was added to the API later, and needed one method of three lines.
+- **No stub is generated.** The client finds an RPC by its request's descriptor, and `id`, `hold_id`, `page_token` and `durability` by their names. `ListAccounts` and `CloseAccount` were added to the API later, and each needed one method of three lines.
 - **The Java options are appended to a copy of `ledger.proto`.** In the file itself, they would rename the classes of programs that generate their own.
 - **One Netty event loop runs a client's sockets, timers and decisions**, so the retry logic has no locks. Futures complete on another executor, since a callback that blocked the loop would stop every client on it.
 - **Silence is counted in ticks of 25 ms**, so a garbage collection makes no node look silent. 200 idle clients in one JVM use 0.04 cores.
