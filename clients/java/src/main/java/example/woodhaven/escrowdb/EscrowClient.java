@@ -9,7 +9,6 @@ import example.woodhaven.escrowdb.v1.BatchGetAccountsRequest;
 import example.woodhaven.escrowdb.v1.BatchGetAccountsResponse;
 import example.woodhaven.escrowdb.v1.CaptureHoldRequest;
 import example.woodhaven.escrowdb.v1.CloseAccountRequest;
-import example.woodhaven.escrowdb.v1.CloseAccountRequest;
 import example.woodhaven.escrowdb.v1.CreateAccountRequest;
 import example.woodhaven.escrowdb.v1.CreateHoldRequest;
 import example.woodhaven.escrowdb.v1.CreateTransactionRequest;
@@ -182,11 +181,6 @@ public final class EscrowClient implements AutoCloseable {
   }
 
   /** Ends an account's debits for good, and forwards its money to a successor. */
-  public CompletableFuture<WriteResponse> closeAccount(CloseAccountRequest request) {
-    return call(request, WriteResponse.getDefaultInstance());
-  }
-
-  /** Ends an account's debits for good, and forwards its balance and later credits to its successor. */
   public CompletableFuture<WriteResponse> closeAccount(CloseAccountRequest request) {
     return call(request, WriteResponse.getDefaultInstance());
   }
