@@ -52,7 +52,7 @@ func TestLoad(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.Empty(t, report.Violations)
-		logLoad(t, "bench", report.OnTimeShare, &LoadReport{PaymentCount: int(report.ConfirmedCount), P50Ms: report.P50Ms, P99Ms: report.P99Ms, LagP99Ms: report.GeneratorLagP99Ms})
+		logLoad(t, "bench", report.OnTimeShare, &LoadReport{PaymentCount: report.ConfirmedCount, P50Ms: report.P50Ms, P99Ms: report.P99Ms, LagP99Ms: report.GeneratorLagP99Ms})
 		for _, language := range languages {
 			t.Run(language, func(t *testing.T) {
 				runLoad(t, language, Command{Command: "load", Endpoints: path, Region: "us", Load: load})
