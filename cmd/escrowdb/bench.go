@@ -110,6 +110,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.CheckDeadlines, "check-deadlines", false,
 		"treat an answer after its timeout as a violation; with grpc or json, pause no node")
 	flags.BoolVar(&options.AssumeHealthy, "assume-healthy", false, "no fault will occur: treat every false refusal as a violation")
+	flags.StringSliceVar(&options.AddedRegions, "added-regions", nil, "`regions` that are added during the run, and so may have rights")
 	flags.BoolVar(&options.AssumeStaticRights, "assume-static-rights", false,
 		"the rights policy is even or shortfall: check local_only refusals against the region's credits")
 	flags.StringVar(&options.ReadConsistency, "read-consistency", "linearizable",

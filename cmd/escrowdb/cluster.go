@@ -69,7 +69,7 @@ func (s *adminSession) forEachRegion(run func(region int) error) error {
 		return run(region)
 	}
 	for region := range s.Cluster.Regions {
-		if s.Cluster.IsRetired(region) {
+		if !s.Cluster.HasRunningNodes(region) {
 			continue
 		}
 		if err := run(region); err != nil {
@@ -110,7 +110,7 @@ func newClusterCommand() *cobra.Command {
 			return s.forEachRegion(func(region int) error { return s.reportHealthy(region, s.Rebalance(ctx, region, s.moveLimit)) })
 		}),
 		newAddCommand(), newReplaceCommand(), newDrainCommand(), newRemoveCommand(), newRestartCommand(), newUpgradeCommand(),
-		newArchiveCommand(), newClusterHistoryCommand(), newSplitShardsCommand(), newRetireRegionCommand(),
+		newArchiveCommand(), newClusterHistoryCommand(), newSplitShardsCommand(), newAddRegionCommand(), newRetireRegionCommand(),
 	)
 	return command
 }

@@ -20,9 +20,21 @@ func newNodeEndpoint(node *config.Node) client.NodeEndpoint {
 	return client.NodeEndpoint{Name: node.Name, HTTP: scheme + node.HTTPAddress, GRPC: node.GRPCAddress, Gateway: node.Gateway}
 }
 
+func newRegionEndpoints(region *config.Region) (endpoints client.RegionEndpoints) {
+	for _, node := range region.Nodes {
+		if node.IsServing() {
+			endpoints.Nodes = append(endpoints.Nodes, newNodeEndpoint(&node))
+		}
+	}
+	return endpoints
+}
+
 // updateEndpointsFile makes the endpoints files list the region's current nodes.
 func (s *adminSession) updateEndpointsFile(regionIndex int) {
 	region := &s.Cluster.Regions[regionIndex]
+	if region.Lifecycle.State.IsBeforeOpening() {
+		return
+	}
 	s.editEndpointsFiles("nodes of "+region.Name, func(endpoints *client.Endpoints) bool {
 		listed := endpoints.Regions[region.Name].Nodes
 		current := listCurrentEndpoints(listed, region)

@@ -117,14 +117,8 @@ func writeEndpointsFiles(directory string, cluster *config.Cluster, token string
 	}
 	endpoints := client.Endpoints{Token: token, CACertificate: string(certificate), Regions: map[string]client.RegionEndpoints{}}
 	endpoints.RevokedCertificates = cluster.RevokedCertificates
-	for _, region := range cluster.Regions {
-		var nodes []client.NodeEndpoint
-		for _, node := range region.Nodes {
-			if node.IsServing() {
-				nodes = append(nodes, newNodeEndpoint(&node))
-			}
-		}
-		endpoints.Regions[region.Name] = client.RegionEndpoints{Nodes: nodes}
+	for _, region := range cluster.ListCommittedRegions() {
+		endpoints.Regions[region.Name] = newRegionEndpoints(&region)
 	}
 	return provision.WriteEndpoints(directory, &endpoints)
 }

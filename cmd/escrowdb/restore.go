@@ -192,6 +192,9 @@ func (r *restoreCommand) connectToPeers(ctx context.Context, regionNames []strin
 		if !found {
 			return fmt.Errorf("REGION is %q, expected a region of the cluster, such as %q", name, r.Cluster.Regions[0].Name)
 		}
+		if !r.Cluster.Regions[region].Lifecycle.State.IsCommitted() {
+			return fmt.Errorf("region %s has not been added, so it has nothing to restore; abort and repeat `escrowdb cluster add-region %[1]s` instead", name)
+		}
 		if slices.Contains(regionNames, name) {
 			r.Regions = append(r.Regions, region)
 		} else {

@@ -12,6 +12,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/config"
 )
 
 // nodeStatusResult is one element of the output of status --json.
@@ -85,6 +86,11 @@ func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusR
 		}
 		if regionState := result.status.GetRegionStates()[result.Region]; regionState != "" {
 			state += ", region " + regionState
+		}
+		for region, text := range result.status.GetRegionStates() { // At most one is being added.
+			if added := new(config.RegionState); region != result.Region && added.UnmarshalText([]byte(text)) == nil && added.IsBeforeOpening() {
+				state += fmt.Sprintf(", %s is %s", region, text)
+			}
 		}
 		if result.status.GetClosed() {
 			state += ", closed"

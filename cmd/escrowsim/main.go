@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 	set.BoolVar(&f.options.ChangeMembership, "membership", false, "add, drain and remove nodes during the load")
 	set.BoolVar(&f.options.SplitsShards, "split-shards", false, "double the shards during the load of every seed")
 	set.BoolVar(&f.options.RetiresRegion, "retire-region", false, "retire a region during the load of every seed")
+	set.BoolVar(&f.options.AddsRegion, "add-region", false, "add the last region during the load of every seed")
 	set.Uint64Var(&f.options.Seed, "seed", 1, "first seed")
 	set.IntVar(&f.seedCount, "seeds", 1, "number of consecutive seeds")
 	set.IntVar(&f.workerCount, "workers", runtime.GOMAXPROCS(0), "number of seeds that run at once")
@@ -121,6 +122,8 @@ func (f *flags) completeOptions(output io.Writer) (err error) {
 		return fmt.Errorf("--nodes is %d, expected %d to %d", f.options.NodeCount, config.ReplicaCount, maxNodeCount)
 	case f.options.ShardCount < 0 || f.options.ShardCount > config.MaxShardCount:
 		return fmt.Errorf("--shards is %d, expected 1 to %d", f.options.ShardCount, config.MaxShardCount)
+	case f.options.AddsRegion && (f.options.RetiresRegion || f.options.SplitsShards || f.options.ChangeMembership):
+		return errors.New("--add-region excludes --retire-region, --split-shards and --membership")
 	case f.options.RetiresRegion && (f.options.SplitsShards || f.options.ChangeMembership):
 		return errors.New("--retire-region excludes --split-shards and --membership")
 	case f.options.SplitsShards && f.options.ChangeMembership:

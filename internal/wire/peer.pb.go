@@ -3000,7 +3000,11 @@ type RegionMessage struct {
 	AccountChecks  []*AccountCheck `protobuf:"bytes,40,rep,name=account_checks,json=accountChecks,proto3" json:"account_checks,omitempty"`
 	AccountAnswers []*AccountCheck `protobuf:"bytes,41,rep,name=account_answers,json=accountAnswers,proto3" json:"account_answers,omitempty"`
 	// That of from_region, or 0 for the initial one. Cluster version 6.
-	ShardCount    uint32 `protobuf:"varint,200,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ShardCount uint32 `protobuf:"varint,200,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// Between an added region and the source of its seed.
+	SeedRequests  []*SeedRequest `protobuf:"bytes,210,rep,name=seed_requests,json=seedRequests,proto3" json:"seed_requests,omitempty"`
+	SeedHeader    *SeedHeader    `protobuf:"bytes,211,opt,name=seed_header,json=seedHeader,proto3" json:"seed_header,omitempty"`
+	SeedPage      *SeedPage      `protobuf:"bytes,212,opt,name=seed_page,json=seedPage,proto3" json:"seed_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3173,6 +3177,27 @@ func (x *RegionMessage) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *RegionMessage) GetSeedRequests() []*SeedRequest {
+	if x != nil {
+		return x.SeedRequests
+	}
+	return nil
+}
+
+func (x *RegionMessage) GetSeedHeader() *SeedHeader {
+	if x != nil {
+		return x.SeedHeader
+	}
+	return nil
+}
+
+func (x *RegionMessage) GetSeedPage() *SeedPage {
+	if x != nil {
+		return x.SeedPage
+	}
+	return nil
 }
 
 // AccountCheck accompanies a barrier's nonce. It asks which accounts have no posting of the receiver after seen_timestamp.
@@ -4662,7 +4687,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06marker\x18\x03 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"H\n" +
 	"\bCutBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\x95\b\n" +
+	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xcb\t\n" +
 	"\rRegionMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vfrom_region\x18\x02 \x01(\rR\n" +
@@ -4686,7 +4711,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0eaccount_checks\x18( \x03(\v2\x1b.escrowdb.wire.AccountCheckR\raccountChecks\x12D\n" +
 	"\x0faccount_answers\x18) \x03(\v2\x1b.escrowdb.wire.AccountCheckR\x0eaccountAnswers\x12 \n" +
 	"\vshard_count\x18\xc8\x01 \x01(\rR\n" +
-	"shardCountJ\x04\b\x0f\x10\x10\"g\n" +
+	"shardCount\x12@\n" +
+	"\rseed_requests\x18\xd2\x01 \x03(\v2\x1a.escrowdb.wire.SeedRequestR\fseedRequests\x12;\n" +
+	"\vseed_header\x18\xd3\x01 \x01(\v2\x19.escrowdb.wire.SeedHeaderR\n" +
+	"seedHeader\x125\n" +
+	"\tseed_page\x18\xd4\x01 \x01(\v2\x17.escrowdb.wire.SeedPageR\bseedPageJ\x04\b\x0f\x10\x10\"g\n" +
 	"\fAccountCheck\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12%\n" +
 	"\x0eseen_timestamp\x18\x02 \x01(\x06R\rseenTimestamp\x12\x1a\n" +
@@ -4872,7 +4901,10 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Response)(nil),              // 62: escrowdb.wire.Response
 	(*Cursor)(nil),                // 63: escrowdb.wire.Cursor
 	(*Cut)(nil),                   // 64: escrowdb.wire.Cut
-	(*WitnessRecord)(nil),         // 65: escrowdb.wire.WitnessRecord
+	(*SeedRequest)(nil),           // 65: escrowdb.wire.SeedRequest
+	(*SeedHeader)(nil),            // 66: escrowdb.wire.SeedHeader
+	(*SeedPage)(nil),              // 67: escrowdb.wire.SeedPage
+	(*WitnessRecord)(nil),         // 68: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	46, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
@@ -4949,24 +4981,27 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	32, // 71: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
 	31, // 72: escrowdb.wire.RegionMessage.account_checks:type_name -> escrowdb.wire.AccountCheck
 	31, // 73: escrowdb.wire.RegionMessage.account_answers:type_name -> escrowdb.wire.AccountCheck
-	38, // 74: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	63, // 75: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	36, // 76: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	44, // 77: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
-	63, // 78: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	63, // 79: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	63, // 80: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	63, // 81: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	36, // 82: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	63, // 83: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	46, // 84: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	65, // 85: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
-	65, // 86: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	65, // 74: escrowdb.wire.RegionMessage.seed_requests:type_name -> escrowdb.wire.SeedRequest
+	66, // 75: escrowdb.wire.RegionMessage.seed_header:type_name -> escrowdb.wire.SeedHeader
+	67, // 76: escrowdb.wire.RegionMessage.seed_page:type_name -> escrowdb.wire.SeedPage
+	38, // 77: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	63, // 78: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	36, // 79: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	44, // 80: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
+	63, // 81: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	63, // 82: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	63, // 83: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	63, // 84: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	36, // 85: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	63, // 86: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	46, // 87: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	68, // 88: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	68, // 89: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

@@ -2830,14 +2830,16 @@ func (x *ShardAudit) GetHistoryDigest() uint64 {
 
 // KeyQuery selects the postings of one origin under an index key, whose timestamps are above start and at most end.
 type KeyQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Origin        uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
-	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Order         uint64                 `protobuf:"varint,3,opt,name=order,proto3" json:"order,omitempty"`
-	Start         uint64                 `protobuf:"fixed64,4,opt,name=start,proto3" json:"start,omitempty"`
-	End           uint64                 `protobuf:"fixed64,5,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Origin uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Hash   uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Order  uint64                 `protobuf:"varint,3,opt,name=order,proto3" json:"order,omitempty"`
+	Start  uint64                 `protobuf:"fixed64,4,opt,name=start,proto3" json:"start,omitempty"`
+	End    uint64                 `protobuf:"fixed64,5,opt,name=end,proto3" json:"end,omitempty"`
+	// If set, the answer is one FoundPosting whose record is the annotation of this account's opening, and only origin applies. Cluster version 6.
+	AnnotatedAccountId string `protobuf:"bytes,210,opt,name=annotated_account_id,json=annotatedAccountId,proto3" json:"annotated_account_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *KeyQuery) Reset() {
@@ -2903,6 +2905,13 @@ func (x *KeyQuery) GetEnd() uint64 {
 		return x.End
 	}
 	return 0
+}
+
+func (x *KeyQuery) GetAnnotatedAccountId() string {
+	if x != nil {
+		return x.AnnotatedAccountId
+	}
+	return ""
 }
 
 // FoundPosting is a stream record and its offset.
@@ -3222,13 +3231,14 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12#\n" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12%\n" +
 	"\x0ebalance_digest\x18\x04 \x01(\x06R\rbalanceDigest\x12%\n" +
-	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest\"t\n" +
+	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest\"\xa7\x01\n" +
 	"\bKeyQuery\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
 	"\x05order\x18\x03 \x01(\x04R\x05order\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x06R\x05start\x12\x10\n" +
-	"\x03end\x18\x05 \x01(\x06R\x03end\">\n" +
+	"\x03end\x18\x05 \x01(\x06R\x03end\x121\n" +
+	"\x14annotated_account_id\x18\xd2\x01 \x01(\tR\x12annotatedAccountId\">\n" +
 	"\fFoundPosting\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record*\xce\x05\n" +

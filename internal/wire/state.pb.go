@@ -587,7 +587,9 @@ type LedgerState struct {
 	// Set while the shard is paused for a split.
 	PendingSplit *PendingSplit `protobuf:"bytes,200,opt,name=pending_split,json=pendingSplit,proto3" json:"pending_split,omitempty"`
 	// The applied cut at the shard's last split. It is absent if the totals count exactly the shard's own accounts.
-	SplitCut      *Cut `protobuf:"bytes,201,opt,name=split_cut,json=splitCut,proto3" json:"split_cut,omitempty"`
+	SplitCut *Cut `protobuf:"bytes,201,opt,name=split_cut,json=splitCut,proto3" json:"split_cut,omitempty"`
+	// Set in a shard of an added region, unless a restore has rebuilt it from the streams.
+	Seed          *SeedState `protobuf:"bytes,210,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +764,375 @@ func (x *LedgerState) GetSplitCut() *Cut {
 	return nil
 }
 
+func (x *LedgerState) GetSeed() *SeedState {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+// SeedState describes the copy of another region's accounts from which a shard has started.
+type SeedState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent until it has arrived.
+	Header    *SeedHeader `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	PageCount uint32      `protobuf:"varint,2,opt,name=page_count,json=pageCount,proto3" json:"page_count,omitempty"`
+	// By origin, the highest timestamp in the positions of the header and the pages.
+	Ceiling       []uint64 `protobuf:"fixed64,3,rep,packed,name=ceiling,proto3" json:"ceiling,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeedState) Reset() {
+	*x = SeedState{}
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeedState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeedState) ProtoMessage() {}
+
+func (x *SeedState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeedState.ProtoReflect.Descriptor instead.
+func (*SeedState) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SeedState) GetHeader() *SeedHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *SeedState) GetPageCount() uint32 {
+	if x != nil {
+		return x.PageCount
+	}
+	return 0
+}
+
+func (x *SeedState) GetCeiling() []uint64 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return nil
+}
+
+// SeedPosition says which postings the source of a seed had applied at some time.
+type SeedPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By origin: all postings up to this timestamp, or for the source's own the newest.
+	Timestamps []uint64 `protobuf:"fixed64,1,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
+	// The source's own postings before this offset.
+	SourceOffset  uint64 `protobuf:"varint,2,opt,name=source_offset,json=sourceOffset,proto3" json:"source_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeedPosition) Reset() {
+	*x = SeedPosition{}
+	mi := &file_internal_wire_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeedPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeedPosition) ProtoMessage() {}
+
+func (x *SeedPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeedPosition.ProtoReflect.Descriptor instead.
+func (*SeedPosition) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SeedPosition) GetTimestamps() []uint64 {
+	if x != nil {
+		return x.Timestamps
+	}
+	return nil
+}
+
+func (x *SeedPosition) GetSourceOffset() uint64 {
+	if x != nil {
+		return x.SourceOffset
+	}
+	return 0
+}
+
+// SeedHeader starts a seed. Its first three lists are by region.
+type SeedHeader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AccountCounts []uint32               `protobuf:"varint,1,rep,packed,name=account_counts,json=accountCounts,proto3" json:"account_counts,omitempty"`
+	// The end of a prefix of each stream that position includes, and an upper bound on its timestamps.
+	Ends   []*Cursor `protobuf:"bytes,2,rep,name=ends,proto3" json:"ends,omitempty"`
+	Latest []uint64  `protobuf:"fixed64,3,rep,packed,name=latest,proto3" json:"latest,omitempty"`
+	Source uint32    `protobuf:"varint,4,opt,name=source,proto3" json:"source,omitempty"`
+	// The number of accounts in a page.
+	PageSize uint32        `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	Position *SeedPosition `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
+	// Those of the source's LedgerState.
+	Inflows       []*Inflow `protobuf:"bytes,7,rep,name=inflows,proto3" json:"inflows,omitempty"`
+	PaymentCount  uint64    `protobuf:"varint,8,opt,name=payment_count,json=paymentCount,proto3" json:"payment_count,omitempty"`
+	SplitCut      *Cut      `protobuf:"bytes,9,opt,name=split_cut,json=splitCut,proto3" json:"split_cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeedHeader) Reset() {
+	*x = SeedHeader{}
+	mi := &file_internal_wire_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeedHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeedHeader) ProtoMessage() {}
+
+func (x *SeedHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeedHeader.ProtoReflect.Descriptor instead.
+func (*SeedHeader) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SeedHeader) GetAccountCounts() []uint32 {
+	if x != nil {
+		return x.AccountCounts
+	}
+	return nil
+}
+
+func (x *SeedHeader) GetEnds() []*Cursor {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+func (x *SeedHeader) GetLatest() []uint64 {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *SeedHeader) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *SeedHeader) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *SeedHeader) GetPosition() *SeedPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *SeedHeader) GetInflows() []*Inflow {
+	if x != nil {
+		return x.Inflows
+	}
+	return nil
+}
+
+func (x *SeedHeader) GetPaymentCount() uint64 {
+	if x != nil {
+		return x.PaymentCount
+	}
+	return 0
+}
+
+func (x *SeedHeader) GetSplitCut() *Cut {
+	if x != nil {
+		return x.SplitCut
+	}
+	return nil
+}
+
+// SeedRequest asks for consecutive accounts of one owner, or without any for a header.
+type SeedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	FirstKey      uint32                 `protobuf:"varint,2,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	AccountCount  uint32                 `protobuf:"varint,3,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeedRequest) Reset() {
+	*x = SeedRequest{}
+	mi := &file_internal_wire_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeedRequest) ProtoMessage() {}
+
+func (x *SeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeedRequest.ProtoReflect.Descriptor instead.
+func (*SeedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SeedRequest) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SeedRequest) GetFirstKey() uint32 {
+	if x != nil {
+		return x.FirstKey
+	}
+	return 0
+}
+
+func (x *SeedRequest) GetAccountCount() uint32 {
+	if x != nil {
+		return x.AccountCount
+	}
+	return 0
+}
+
+// SeedPage has accounts of a seed.
+type SeedPage struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Request  *SeedRequest           `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Position *SeedPosition          `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// In the format of an image.
+	Accounts []byte `protobuf:"bytes,3,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	// Those that ArchiveState would have for these accounts.
+	FreezeChanges []*FreezeChange `protobuf:"bytes,4,rep,name=freeze_changes,json=freezeChanges,proto3" json:"freeze_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeedPage) Reset() {
+	*x = SeedPage{}
+	mi := &file_internal_wire_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeedPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeedPage) ProtoMessage() {}
+
+func (x *SeedPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeedPage.ProtoReflect.Descriptor instead.
+func (*SeedPage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SeedPage) GetRequest() *SeedRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *SeedPage) GetPosition() *SeedPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *SeedPage) GetAccounts() []byte {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *SeedPage) GetFreezeChanges() []*FreezeChange {
+	if x != nil {
+		return x.FreezeChanges
+	}
+	return nil
+}
+
 // StoredReservation is a part of an account's local share that a transaction may debit.
 type StoredReservation struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -782,7 +1153,7 @@ type StoredReservation struct {
 
 func (x *StoredReservation) Reset() {
 	*x = StoredReservation{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +1165,7 @@ func (x *StoredReservation) String() string {
 func (*StoredReservation) ProtoMessage() {}
 
 func (x *StoredReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +1178,7 @@ func (x *StoredReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReservation.ProtoReflect.Descriptor instead.
 func (*StoredReservation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredReservation) GetId() uint64 {
@@ -882,7 +1253,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1265,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1278,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Layout) GetShardCount() uint32 {
@@ -959,7 +1330,7 @@ type RegionLifecycle struct {
 
 func (x *RegionLifecycle) Reset() {
 	*x = RegionLifecycle{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1342,7 @@ func (x *RegionLifecycle) String() string {
 func (*RegionLifecycle) ProtoMessage() {}
 
 func (x *RegionLifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1355,7 @@ func (x *RegionLifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLifecycle.ProtoReflect.Descriptor instead.
 func (*RegionLifecycle) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RegionLifecycle) GetState() uint32 {
@@ -1045,7 +1416,7 @@ type ArchiveState struct {
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1428,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1441,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchiveState) GetSealed() []*Segment {
@@ -1146,7 +1517,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1529,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1542,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Segment) GetLogEnds() []uint64 {
@@ -1216,7 +1587,7 @@ type SegmentObjects struct {
 
 func (x *SegmentObjects) Reset() {
 	*x = SegmentObjects{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1599,7 @@ func (x *SegmentObjects) String() string {
 func (*SegmentObjects) ProtoMessage() {}
 
 func (x *SegmentObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1612,7 @@ func (x *SegmentObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentObjects.ProtoReflect.Descriptor instead.
 func (*SegmentObjects) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SegmentObjects) GetShard() uint32 {
@@ -1291,7 +1662,7 @@ type FreezeChange struct {
 
 func (x *FreezeChange) Reset() {
 	*x = FreezeChange{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1674,7 @@ func (x *FreezeChange) String() string {
 func (*FreezeChange) ProtoMessage() {}
 
 func (x *FreezeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1687,7 @@ func (x *FreezeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeChange.ProtoReflect.Descriptor instead.
 func (*FreezeChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FreezeChange) GetAccount() uint32 {
@@ -1359,7 +1730,7 @@ type LocalBase struct {
 
 func (x *LocalBase) Reset() {
 	*x = LocalBase{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1742,7 @@ func (x *LocalBase) String() string {
 func (*LocalBase) ProtoMessage() {}
 
 func (x *LocalBase) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1755,7 @@ func (x *LocalBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalBase.ProtoReflect.Descriptor instead.
 func (*LocalBase) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LocalBase) GetDeletedSegmentCount() uint64 {
@@ -1423,7 +1794,7 @@ type ReplayState struct {
 
 func (x *ReplayState) Reset() {
 	*x = ReplayState{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1806,7 @@ func (x *ReplayState) String() string {
 func (*ReplayState) ProtoMessage() {}
 
 func (x *ReplayState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1819,7 @@ func (x *ReplayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayState.ProtoReflect.Descriptor instead.
 func (*ReplayState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplayState) GetRestoreTime() uint64 {
@@ -1491,7 +1862,7 @@ type ReconstructedDebit struct {
 
 func (x *ReconstructedDebit) Reset() {
 	*x = ReconstructedDebit{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1874,7 @@ func (x *ReconstructedDebit) String() string {
 func (*ReconstructedDebit) ProtoMessage() {}
 
 func (x *ReconstructedDebit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1887,7 @@ func (x *ReconstructedDebit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconstructedDebit.ProtoReflect.Descriptor instead.
 func (*ReconstructedDebit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReconstructedDebit) GetAccount() uint32 {
@@ -1558,7 +1929,7 @@ type SummarizedPeriod struct {
 
 func (x *SummarizedPeriod) Reset() {
 	*x = SummarizedPeriod{}
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1941,7 @@ func (x *SummarizedPeriod) String() string {
 func (*SummarizedPeriod) ProtoMessage() {}
 
 func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1954,7 @@ func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizedPeriod.ProtoReflect.Descriptor instead.
 func (*SummarizedPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SummarizedPeriod) GetAfter() uint64 {
@@ -1632,7 +2003,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +2015,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +2028,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Debt) GetAccount() uint32 {
@@ -1687,7 +2058,7 @@ type ExpiryClock struct {
 
 func (x *ExpiryClock) Reset() {
 	*x = ExpiryClock{}
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +2070,7 @@ func (x *ExpiryClock) String() string {
 func (*ExpiryClock) ProtoMessage() {}
 
 func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +2083,7 @@ func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryClock.ProtoReflect.Descriptor instead.
 func (*ExpiryClock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpiryClock) GetTime() uint64 {
@@ -1750,7 +2121,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +2133,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +2146,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Postponement) GetStartOffset() uint64 {
@@ -1834,7 +2205,7 @@ type OriginState struct {
 
 func (x *OriginState) Reset() {
 	*x = OriginState{}
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2217,7 @@ func (x *OriginState) String() string {
 func (*OriginState) ProtoMessage() {}
 
 func (x *OriginState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2230,7 @@ func (x *OriginState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginState.ProtoReflect.Descriptor instead.
 func (*OriginState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OriginState) GetEnd() *Cursor {
@@ -1973,7 +2344,7 @@ type OffsetBound struct {
 
 func (x *OffsetBound) Reset() {
 	*x = OffsetBound{}
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2356,7 @@ func (x *OffsetBound) String() string {
 func (*OffsetBound) ProtoMessage() {}
 
 func (x *OffsetBound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2369,7 @@ func (x *OffsetBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetBound.ProtoReflect.Descriptor instead.
 func (*OffsetBound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OffsetBound) GetOffset() uint64 {
@@ -2039,7 +2410,7 @@ type NettedRange struct {
 
 func (x *NettedRange) Reset() {
 	*x = NettedRange{}
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2422,7 @@ func (x *NettedRange) String() string {
 func (*NettedRange) ProtoMessage() {}
 
 func (x *NettedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2435,7 @@ func (x *NettedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NettedRange.ProtoReflect.Descriptor instead.
 func (*NettedRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NettedRange) GetStart() *Cursor {
@@ -2124,7 +2495,7 @@ type StagedNetChange struct {
 
 func (x *StagedNetChange) Reset() {
 	*x = StagedNetChange{}
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2507,7 @@ func (x *StagedNetChange) String() string {
 func (*StagedNetChange) ProtoMessage() {}
 
 func (x *StagedNetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2520,7 @@ func (x *StagedNetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChange.ProtoReflect.Descriptor instead.
 func (*StagedNetChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StagedNetChange) GetSource() uint32 {
@@ -2211,7 +2582,7 @@ type CreditStreamState struct {
 
 func (x *CreditStreamState) Reset() {
 	*x = CreditStreamState{}
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2594,7 @@ func (x *CreditStreamState) String() string {
 func (*CreditStreamState) ProtoMessage() {}
 
 func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2607,7 @@ func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditStreamState.ProtoReflect.Descriptor instead.
 func (*CreditStreamState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreditStreamState) GetShard() uint32 {
@@ -2291,7 +2662,7 @@ type WatchedKeys struct {
 
 func (x *WatchedKeys) Reset() {
 	*x = WatchedKeys{}
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2674,7 @@ func (x *WatchedKeys) String() string {
 func (*WatchedKeys) ProtoMessage() {}
 
 func (x *WatchedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2687,7 @@ func (x *WatchedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchedKeys.ProtoReflect.Descriptor instead.
 func (*WatchedKeys) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchedKeys) GetKeys() []uint32 {
@@ -2337,7 +2708,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2720,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2733,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -2406,7 +2777,7 @@ type LedgerFiles struct {
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[29]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2789,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[29]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2802,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -2508,7 +2879,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[30]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2891,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[30]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2904,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -2574,7 +2945,7 @@ type AccountImage struct {
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2957,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2970,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -2652,7 +3023,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +3035,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +3048,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -2743,7 +3114,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +3126,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +3139,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -2890,7 +3261,7 @@ type WitnessedStarts struct {
 
 func (x *WitnessedStarts) Reset() {
 	*x = WitnessedStarts{}
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3273,7 @@ func (x *WitnessedStarts) String() string {
 func (*WitnessedStarts) ProtoMessage() {}
 
 func (x *WitnessedStarts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3286,7 @@ func (x *WitnessedStarts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedStarts.ProtoReflect.Descriptor instead.
 func (*WitnessedStarts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WitnessedStarts) GetWitness() uint32 {
@@ -2952,7 +3323,7 @@ type StoredRollbackNotice struct {
 
 func (x *StoredRollbackNotice) Reset() {
 	*x = StoredRollbackNotice{}
-	mi := &file_internal_wire_state_proto_msgTypes[35]
+	mi := &file_internal_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3335,7 @@ func (x *StoredRollbackNotice) String() string {
 func (*StoredRollbackNotice) ProtoMessage() {}
 
 func (x *StoredRollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[35]
+	mi := &file_internal_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3348,7 @@ func (x *StoredRollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRollbackNotice.ProtoReflect.Descriptor instead.
 func (*StoredRollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StoredRollbackNotice) GetNode() uint32 {
@@ -3015,7 +3386,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_internal_wire_state_proto_msgTypes[36]
+	mi := &file_internal_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3398,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[36]
+	mi := &file_internal_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3411,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Exposure) GetDiskEnd() *DiskPosition {
@@ -3075,7 +3446,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_internal_wire_state_proto_msgTypes[37]
+	mi := &file_internal_wire_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3458,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[37]
+	mi := &file_internal_wire_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3471,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Quarantine) GetShard() uint32 {
@@ -3134,7 +3505,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[38]
+	mi := &file_internal_wire_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3517,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[38]
+	mi := &file_internal_wire_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3530,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -3207,7 +3578,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[39]
+	mi := &file_internal_wire_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3590,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[39]
+	mi := &file_internal_wire_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3603,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -3252,7 +3623,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[40]
+	mi := &file_internal_wire_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3635,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[40]
+	mi := &file_internal_wire_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3648,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -3305,7 +3676,7 @@ type SplitDecision struct {
 
 func (x *SplitDecision) Reset() {
 	*x = SplitDecision{}
-	mi := &file_internal_wire_state_proto_msgTypes[41]
+	mi := &file_internal_wire_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3688,7 @@ func (x *SplitDecision) String() string {
 func (*SplitDecision) ProtoMessage() {}
 
 func (x *SplitDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[41]
+	mi := &file_internal_wire_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3701,7 @@ func (x *SplitDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitDecision.ProtoReflect.Descriptor instead.
 func (*SplitDecision) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SplitDecision) GetCutNumber() uint64 {
@@ -3360,7 +3731,7 @@ type PendingSplit struct {
 
 func (x *PendingSplit) Reset() {
 	*x = PendingSplit{}
-	mi := &file_internal_wire_state_proto_msgTypes[42]
+	mi := &file_internal_wire_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3743,7 @@ func (x *PendingSplit) String() string {
 func (*PendingSplit) ProtoMessage() {}
 
 func (x *PendingSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[42]
+	mi := &file_internal_wire_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3756,7 @@ func (x *PendingSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
 func (*PendingSplit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PendingSplit) GetChildVoters() []uint64 {
@@ -3456,7 +3827,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\fR\x06region\x12*\n" +
-	"\x11shard_group_count\x18\x14 \x01(\rR\x0fshardGroupCount\"\xbe\a\n" +
+	"\x11shard_group_count\x18\x14 \x01(\rR\x0fshardGroupCount\"\xed\a\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -3478,7 +3849,38 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x12wide_arrival_count\x18= \x01(\x04R\x10wideArrivalCount\x12D\n" +
 	"\freservations\x18Z \x03(\v2 .escrowdb.wire.StoredReservationR\freservations\x12A\n" +
 	"\rpending_split\x18\xc8\x01 \x01(\v2\x1b.escrowdb.wire.PendingSplitR\fpendingSplit\x120\n" +
-	"\tsplit_cut\x18\xc9\x01 \x01(\v2\x12.escrowdb.wire.CutR\bsplitCut\"\x99\x02\n" +
+	"\tsplit_cut\x18\xc9\x01 \x01(\v2\x12.escrowdb.wire.CutR\bsplitCut\x12-\n" +
+	"\x04seed\x18\xd2\x01 \x01(\v2\x18.escrowdb.wire.SeedStateR\x04seed\"w\n" +
+	"\tSeedState\x121\n" +
+	"\x06header\x18\x01 \x01(\v2\x19.escrowdb.wire.SeedHeaderR\x06header\x12\x1d\n" +
+	"\n" +
+	"page_count\x18\x02 \x01(\rR\tpageCount\x12\x18\n" +
+	"\aceiling\x18\x03 \x03(\x06R\aceiling\"S\n" +
+	"\fSeedPosition\x12\x1e\n" +
+	"\n" +
+	"timestamps\x18\x01 \x03(\x06R\n" +
+	"timestamps\x12#\n" +
+	"\rsource_offset\x18\x02 \x01(\x04R\fsourceOffset\"\xeb\x02\n" +
+	"\n" +
+	"SeedHeader\x12%\n" +
+	"\x0eaccount_counts\x18\x01 \x03(\rR\raccountCounts\x12)\n" +
+	"\x04ends\x18\x02 \x03(\v2\x15.escrowdb.wire.CursorR\x04ends\x12\x16\n" +
+	"\x06latest\x18\x03 \x03(\x06R\x06latest\x12\x16\n" +
+	"\x06source\x18\x04 \x01(\rR\x06source\x12\x1b\n" +
+	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x127\n" +
+	"\bposition\x18\x06 \x01(\v2\x1b.escrowdb.wire.SeedPositionR\bposition\x12/\n" +
+	"\ainflows\x18\a \x03(\v2\x15.escrowdb.wire.InflowR\ainflows\x12#\n" +
+	"\rpayment_count\x18\b \x01(\x04R\fpaymentCount\x12/\n" +
+	"\tsplit_cut\x18\t \x01(\v2\x12.escrowdb.wire.CutR\bsplitCut\"g\n" +
+	"\vSeedRequest\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1b\n" +
+	"\tfirst_key\x18\x02 \x01(\rR\bfirstKey\x12#\n" +
+	"\raccount_count\x18\x03 \x01(\rR\faccountCount\"\xd9\x01\n" +
+	"\bSeedPage\x124\n" +
+	"\arequest\x18\x01 \x01(\v2\x1a.escrowdb.wire.SeedRequestR\arequest\x127\n" +
+	"\bposition\x18\x02 \x01(\v2\x1b.escrowdb.wire.SeedPositionR\bposition\x12\x1a\n" +
+	"\baccounts\x18\x03 \x01(\fR\baccounts\x12B\n" +
+	"\x0efreeze_changes\x18\x04 \x03(\v2\x1b.escrowdb.wire.FreezeChangeR\rfreezeChanges\"\x99\x02\n" +
 	"\x11StoredReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12!\n" +
@@ -3712,7 +4114,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),               // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),                  // 1: escrowdb.wire.Cut
@@ -3722,105 +4124,119 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*CoordinatorState)(nil),     // 5: escrowdb.wire.CoordinatorState
 	(*Membership)(nil),           // 6: escrowdb.wire.Membership
 	(*LedgerState)(nil),          // 7: escrowdb.wire.LedgerState
-	(*StoredReservation)(nil),    // 8: escrowdb.wire.StoredReservation
-	(*Layout)(nil),               // 9: escrowdb.wire.Layout
-	(*RegionLifecycle)(nil),      // 10: escrowdb.wire.RegionLifecycle
-	(*ArchiveState)(nil),         // 11: escrowdb.wire.ArchiveState
-	(*Segment)(nil),              // 12: escrowdb.wire.Segment
-	(*SegmentObjects)(nil),       // 13: escrowdb.wire.SegmentObjects
-	(*FreezeChange)(nil),         // 14: escrowdb.wire.FreezeChange
-	(*LocalBase)(nil),            // 15: escrowdb.wire.LocalBase
-	(*ReplayState)(nil),          // 16: escrowdb.wire.ReplayState
-	(*ReconstructedDebit)(nil),   // 17: escrowdb.wire.ReconstructedDebit
-	(*SummarizedPeriod)(nil),     // 18: escrowdb.wire.SummarizedPeriod
-	(*Debt)(nil),                 // 19: escrowdb.wire.Debt
-	(*ExpiryClock)(nil),          // 20: escrowdb.wire.ExpiryClock
-	(*Postponement)(nil),         // 21: escrowdb.wire.Postponement
-	(*OriginState)(nil),          // 22: escrowdb.wire.OriginState
-	(*OffsetBound)(nil),          // 23: escrowdb.wire.OffsetBound
-	(*NettedRange)(nil),          // 24: escrowdb.wire.NettedRange
-	(*StagedNetChange)(nil),      // 25: escrowdb.wire.StagedNetChange
-	(*CreditStreamState)(nil),    // 26: escrowdb.wire.CreditStreamState
-	(*WatchedKeys)(nil),          // 27: escrowdb.wire.WatchedKeys
-	(*Inflow)(nil),               // 28: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),          // 29: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),              // 30: escrowdb.wire.LogFile
-	(*AccountImage)(nil),         // 31: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),         // 32: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),           // 33: escrowdb.wire.NodeRecord
-	(*WitnessedStarts)(nil),      // 34: escrowdb.wire.WitnessedStarts
-	(*StoredRollbackNotice)(nil), // 35: escrowdb.wire.StoredRollbackNotice
-	(*Exposure)(nil),             // 36: escrowdb.wire.Exposure
-	(*Quarantine)(nil),           // 37: escrowdb.wire.Quarantine
-	(*HostedReplica)(nil),        // 38: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),         // 39: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),        // 40: escrowdb.wire.WitnessRecord
-	(*SplitDecision)(nil),        // 41: escrowdb.wire.SplitDecision
-	(*PendingSplit)(nil),         // 42: escrowdb.wire.PendingSplit
+	(*SeedState)(nil),            // 8: escrowdb.wire.SeedState
+	(*SeedPosition)(nil),         // 9: escrowdb.wire.SeedPosition
+	(*SeedHeader)(nil),           // 10: escrowdb.wire.SeedHeader
+	(*SeedRequest)(nil),          // 11: escrowdb.wire.SeedRequest
+	(*SeedPage)(nil),             // 12: escrowdb.wire.SeedPage
+	(*StoredReservation)(nil),    // 13: escrowdb.wire.StoredReservation
+	(*Layout)(nil),               // 14: escrowdb.wire.Layout
+	(*RegionLifecycle)(nil),      // 15: escrowdb.wire.RegionLifecycle
+	(*ArchiveState)(nil),         // 16: escrowdb.wire.ArchiveState
+	(*Segment)(nil),              // 17: escrowdb.wire.Segment
+	(*SegmentObjects)(nil),       // 18: escrowdb.wire.SegmentObjects
+	(*FreezeChange)(nil),         // 19: escrowdb.wire.FreezeChange
+	(*LocalBase)(nil),            // 20: escrowdb.wire.LocalBase
+	(*ReplayState)(nil),          // 21: escrowdb.wire.ReplayState
+	(*ReconstructedDebit)(nil),   // 22: escrowdb.wire.ReconstructedDebit
+	(*SummarizedPeriod)(nil),     // 23: escrowdb.wire.SummarizedPeriod
+	(*Debt)(nil),                 // 24: escrowdb.wire.Debt
+	(*ExpiryClock)(nil),          // 25: escrowdb.wire.ExpiryClock
+	(*Postponement)(nil),         // 26: escrowdb.wire.Postponement
+	(*OriginState)(nil),          // 27: escrowdb.wire.OriginState
+	(*OffsetBound)(nil),          // 28: escrowdb.wire.OffsetBound
+	(*NettedRange)(nil),          // 29: escrowdb.wire.NettedRange
+	(*StagedNetChange)(nil),      // 30: escrowdb.wire.StagedNetChange
+	(*CreditStreamState)(nil),    // 31: escrowdb.wire.CreditStreamState
+	(*WatchedKeys)(nil),          // 32: escrowdb.wire.WatchedKeys
+	(*Inflow)(nil),               // 33: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),          // 34: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),              // 35: escrowdb.wire.LogFile
+	(*AccountImage)(nil),         // 36: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),         // 37: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),           // 38: escrowdb.wire.NodeRecord
+	(*WitnessedStarts)(nil),      // 39: escrowdb.wire.WitnessedStarts
+	(*StoredRollbackNotice)(nil), // 40: escrowdb.wire.StoredRollbackNotice
+	(*Exposure)(nil),             // 41: escrowdb.wire.Exposure
+	(*Quarantine)(nil),           // 42: escrowdb.wire.Quarantine
+	(*HostedReplica)(nil),        // 43: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),         // 44: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),        // 45: escrowdb.wire.WitnessRecord
+	(*SplitDecision)(nil),        // 46: escrowdb.wire.SplitDecision
+	(*PendingSplit)(nil),         // 47: escrowdb.wire.PendingSplit
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
-	41, // 1: escrowdb.wire.Cut.split:type_name -> escrowdb.wire.SplitDecision
+	46, // 1: escrowdb.wire.Cut.split:type_name -> escrowdb.wire.SplitDecision
 	2,  // 2: escrowdb.wire.GroupRecord.entries:type_name -> escrowdb.wire.RaftEntry
 	3,  // 3: escrowdb.wire.GroupRecord.checkpoint:type_name -> escrowdb.wire.RaftSnapshot
 	1,  // 4: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
 	6,  // 5: escrowdb.wire.CoordinatorState.membership:type_name -> escrowdb.wire.Membership
 	1,  // 6: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
-	22, // 7: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	26, // 8: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	28, // 9: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
-	20, // 10: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
-	19, // 11: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
-	16, // 12: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
-	11, // 13: escrowdb.wire.LedgerState.archive:type_name -> escrowdb.wire.ArchiveState
-	15, // 14: escrowdb.wire.LedgerState.base:type_name -> escrowdb.wire.LocalBase
-	9,  // 15: escrowdb.wire.LedgerState.layout:type_name -> escrowdb.wire.Layout
-	8,  // 16: escrowdb.wire.LedgerState.reservations:type_name -> escrowdb.wire.StoredReservation
-	42, // 17: escrowdb.wire.LedgerState.pending_split:type_name -> escrowdb.wire.PendingSplit
+	27, // 7: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
+	31, // 8: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	33, // 9: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	25, // 10: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
+	24, // 11: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
+	21, // 12: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
+	16, // 13: escrowdb.wire.LedgerState.archive:type_name -> escrowdb.wire.ArchiveState
+	20, // 14: escrowdb.wire.LedgerState.base:type_name -> escrowdb.wire.LocalBase
+	14, // 15: escrowdb.wire.LedgerState.layout:type_name -> escrowdb.wire.Layout
+	13, // 16: escrowdb.wire.LedgerState.reservations:type_name -> escrowdb.wire.StoredReservation
+	47, // 17: escrowdb.wire.LedgerState.pending_split:type_name -> escrowdb.wire.PendingSplit
 	1,  // 18: escrowdb.wire.LedgerState.split_cut:type_name -> escrowdb.wire.Cut
-	10, // 19: escrowdb.wire.Layout.lifecycles:type_name -> escrowdb.wire.RegionLifecycle
-	12, // 20: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
-	14, // 21: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
-	13, // 22: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
-	31, // 23: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
-	18, // 24: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
-	17, // 25: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
-	21, // 26: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
-	21, // 27: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
-	0,  // 28: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
-	1,  // 29: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	24, // 30: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	25, // 31: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
-	23, // 32: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
-	18, // 33: escrowdb.wire.OriginState.summarized_periods:type_name -> escrowdb.wire.SummarizedPeriod
-	0,  // 34: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 35: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 36: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 37: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
-	0,  // 38: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 39: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	27, // 40: escrowdb.wire.CreditStreamState.watched:type_name -> escrowdb.wire.WatchedKeys
-	30, // 41: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	31, // 42: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	15, // 43: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
-	30, // 44: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
-	30, // 45: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	32, // 46: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	38, // 47: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	37, // 48: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
-	35, // 49: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.StoredRollbackNotice
-	34, // 50: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
-	32, // 51: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
-	32, // 52: escrowdb.wire.StoredRollbackNotice.position:type_name -> escrowdb.wire.DiskPosition
-	32, // 53: escrowdb.wire.Exposure.disk_end:type_name -> escrowdb.wire.DiskPosition
-	40, // 54: escrowdb.wire.Exposure.region_records:type_name -> escrowdb.wire.WitnessRecord
-	40, // 55: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	32, // 56: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	8,  // 19: escrowdb.wire.LedgerState.seed:type_name -> escrowdb.wire.SeedState
+	10, // 20: escrowdb.wire.SeedState.header:type_name -> escrowdb.wire.SeedHeader
+	0,  // 21: escrowdb.wire.SeedHeader.ends:type_name -> escrowdb.wire.Cursor
+	9,  // 22: escrowdb.wire.SeedHeader.position:type_name -> escrowdb.wire.SeedPosition
+	33, // 23: escrowdb.wire.SeedHeader.inflows:type_name -> escrowdb.wire.Inflow
+	1,  // 24: escrowdb.wire.SeedHeader.split_cut:type_name -> escrowdb.wire.Cut
+	11, // 25: escrowdb.wire.SeedPage.request:type_name -> escrowdb.wire.SeedRequest
+	9,  // 26: escrowdb.wire.SeedPage.position:type_name -> escrowdb.wire.SeedPosition
+	19, // 27: escrowdb.wire.SeedPage.freeze_changes:type_name -> escrowdb.wire.FreezeChange
+	15, // 28: escrowdb.wire.Layout.lifecycles:type_name -> escrowdb.wire.RegionLifecycle
+	17, // 29: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
+	19, // 30: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
+	18, // 31: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
+	36, // 32: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
+	23, // 33: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
+	22, // 34: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
+	26, // 35: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
+	26, // 36: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
+	0,  // 37: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
+	1,  // 38: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
+	29, // 39: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	30, // 40: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
+	28, // 41: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
+	23, // 42: escrowdb.wire.OriginState.summarized_periods:type_name -> escrowdb.wire.SummarizedPeriod
+	0,  // 43: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 44: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 45: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 46: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
+	0,  // 47: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 48: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	32, // 49: escrowdb.wire.CreditStreamState.watched:type_name -> escrowdb.wire.WatchedKeys
+	35, // 50: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	36, // 51: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	20, // 52: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
+	35, // 53: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
+	35, // 54: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	37, // 55: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	43, // 56: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	42, // 57: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	40, // 58: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.StoredRollbackNotice
+	39, // 59: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
+	37, // 60: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
+	37, // 61: escrowdb.wire.StoredRollbackNotice.position:type_name -> escrowdb.wire.DiskPosition
+	37, // 62: escrowdb.wire.Exposure.disk_end:type_name -> escrowdb.wire.DiskPosition
+	45, // 63: escrowdb.wire.Exposure.region_records:type_name -> escrowdb.wire.WitnessRecord
+	45, // 64: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	37, // 65: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -3828,15 +4244,15 @@ func file_internal_wire_state_proto_init() {
 	if File_internal_wire_state_proto != nil {
 		return
 	}
-	file_internal_wire_state_proto_msgTypes[35].OneofWrappers = []any{}
-	file_internal_wire_state_proto_msgTypes[36].OneofWrappers = []any{}
+	file_internal_wire_state_proto_msgTypes[40].OneofWrappers = []any{}
+	file_internal_wire_state_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

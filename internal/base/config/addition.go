@@ -34,27 +34,43 @@ func (c *Cluster) FindCommittedRegion(name string) (index int, found bool) {
 	return index, found && c.Regions[index].Lifecycle.State.IsCommitted()
 }
 
+// HasRunningNodes reports whether region is neither retired nor aborted.
+func (c *Cluster) HasRunningNodes(region int) bool {
+	return c.Regions[region].Lifecycle.State != RegionAborted && !c.IsRetired(region)
+}
+
+// CheckNewRegion returns an error unless a region with the given name can be added now.
+func (c *Cluster) CheckNewRegion(name string) error {
+	if err := cmp.Or(version.Require(c.GetClusterVersion(), version.V6, "adding a region"), c.CheckNoPendingChange(-1)); err != nil {
+		return err
+	}
+	switch _, exists := c.FindCommittedRegion(name); {
+	case !regionNamePattern.MatchString(name):
+		return fmt.Errorf("the region's name is %q, expected 1 to 16 of a-z0-9-", name)
+	case exists:
+		return fmt.Errorf("the cluster has a region %s already, and a name cannot be used again", name)
+	case len(c.ListCommittedRegions()) == MaxRegions:
+		return fmt.Errorf("the cluster has had %d regions, retired ones included, which is the limit", MaxRegions)
+	}
+	for index, region := range c.Regions {
+		if c.IsClosed(index) && region.Lifecycle.State.IsMember() {
+			return fmt.Errorf("region %s is closed after a restore; run `escrowdb replay` and `escrowdb open %[1]s` first", region.Name)
+		}
+	}
+	return nil
+}
+
 // AppendRegion modifies a result of NewSuccessor: it adds a region with the name and the nodes of added, and returns its index.
 // archiveURL must be empty unless the cluster has an archive.
 func (c *Cluster) AppendRegion(added Region, archiveURL string) (int, error) {
-	if err := cmp.Or(version.Require(c.GetClusterVersion(), version.V6, "adding a region"), c.CheckNoPendingChange(-1)); err != nil {
-		return 0, err
-	}
 	index := len(c.ListCommittedRegions())
-	switch _, exists := c.FindCommittedRegion(added.Name); {
-	case exists:
-		return 0, fmt.Errorf("the cluster has a region %s already, and a name cannot be used again", added.Name)
-	case index == MaxRegions:
-		return 0, fmt.Errorf("the cluster has had %d regions, retired ones included, which is the limit", MaxRegions)
+	switch err := c.CheckNewRegion(added.Name); {
+	case err != nil:
+		return 0, err
 	case c.Archive == nil && archiveURL != "":
 		return 0, fmt.Errorf("region %s has an archive URL, but the cluster has no archive", added.Name)
 	case c.Archive != nil && !isArchiveURL(archiveURL):
 		return 0, newArchiveURLError(added.Name)
-	}
-	for region := range index {
-		if c.IsClosed(region) {
-			return 0, fmt.Errorf("region %s is closed after a restore; run `escrowdb replay` and `escrowdb open %[1]s` first", c.Regions[region].Name)
-		}
 	}
 	// The version of a restore fences the disks of an aborted addition, and of one that another operator has made concurrently.
 	added.Version, added.Restore = c.Version, Restore{Version: c.Version, AuthoritySHA256: c.getAuthoritySHA256()}
@@ -132,5 +148,5 @@ func (c *Cluster) IncludeStoredRegions(encoded []byte) (*Cluster, error) {
 
 // isOtherAddition reports whether r is an uncommitted region that other, which is committed, has never been.
 func (r *Region) isOtherAddition(other *Region) bool {
-	return !r.Lifecycle.State.IsCommitted() && other.Lifecycle.State.IsCommitted() && !r.hasSameRestore(other)
+	return !r.Lifecycle.State.IsCommitted() && other.Lifecycle.State.IsCommitted() && (r.Name != other.Name || !r.hasSameRestore(other))
 }

@@ -42,7 +42,13 @@ func (c *Cluster) ResolveToken(resolved []token.Position, sent token.Token, now 
 	var rejected, replacement token.Token
 	var lostName string
 	for _, position := range sent.Positions {
-		if count := len(c.ListCommittedRegions()); int(position.Region) >= count {
+		count := len(c.ListCommittedRegions())
+		if position.HistoryID < c.GetHistoryID() && (int(position.Region) >= count || len(c.Regions[position.Region].Restore.LostPeriods) == 0) {
+			// A restore of all regions has returned to a time before the addition of this one.
+			lostName, rejected.Positions = fmt.Sprint(position.Region), append(rejected.Positions, position)
+			continue
+		}
+		if int(position.Region) >= count {
 			return nil, fmt.Errorf("the consistency token names region %d, and this node knows only %d regions", position.Region, count)
 		}
 		region, present := &c.Regions[position.Region], c.GetTokenOrigin(int(position.Region))

@@ -112,11 +112,11 @@ func (c *Cluster) IsRetired(region int) bool {
 	return c.Regions[region].Lifecycle.State == RegionRetired
 }
 
-// IterateUnretiredNodes is IterateNodes without the nodes of retired regions, which may be switched off.
-func (c *Cluster) IterateUnretiredNodes() iter.Seq2[NodeID, *Node] {
+// IterateRunningRegionNodes is IterateNodes without the nodes of retired and aborted regions, which may be switched off.
+func (c *Cluster) IterateRunningRegionNodes() iter.Seq2[NodeID, *Node] {
 	return func(yield func(NodeID, *Node) bool) {
 		for id, node := range c.IterateNodes() {
-			if !c.IsRetired(id.Region()) && !yield(id, node) {
+			if c.HasRunningNodes(id.Region()) && !yield(id, node) {
 				return
 			}
 		}

@@ -40,7 +40,7 @@ func (c *Cluster) HasChildGroups(region int) bool {
 // GetSplitState returns the state of a region. A committed one lacks its children only after a concurrent abort or restore.
 func (c *Cluster) GetSplitState(region int) SplitState {
 	switch {
-	case c.IsRetired(region):
+	case !c.HasRunningNodes(region):
 	case c.CountRegionShards(region) < c.ShardCount:
 		return SplitCommitted
 	case c.HasChildGroups(region):

@@ -51,6 +51,8 @@ const (
 	commandDetach      = 81
 	commandSplit       = 82
 	commandRelease     = 90
+	commandSeedHeader  = 110
+	commandSeedPage    = 111
 	commandForwarding  = 120
 )
 
@@ -332,6 +334,10 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 		return l.applyCutFields(reader, l.History.GetLogTable().InitialRegionCount)
 	case commandSizedCut:
 		return l.applyCutFields(reader, int(reader.ReadUvarint(uint64(regionCount))))
+	case commandSeedHeader:
+		return l.applySeedHeader(reader)
+	case commandSeedPage:
+		return l.History.ReceiveSeedPage(reader.ReadBytes())
 	case commandLayout:
 		return l.applyLayout(reader)
 	case commandPause:
@@ -362,6 +368,8 @@ const (
 	ShardFull
 	// Summarized means that nothing was recorded, because a summary may include the write; see MayBeSummarized.
 	Summarized
+	// HistoryMissing means that nothing was recorded, because the answer depends on history that a seed has left out.
+	HistoryMissing
 	// RemainderRefused means that a restore has kept a part of the write, and that the rest cannot be executed now.
 	RemainderRefused
 	// NotReplayed means that a replay recorded nothing; see Result.Replay.

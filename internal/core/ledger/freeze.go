@@ -29,6 +29,9 @@ func (l *Ledger) prepareFreezeChange(write *Write, exists bool) (Result, error) 
 		lifted, err = l.Freezes.ListFreezesOfVersion3(write.Account)
 	default:
 		lifted, result.Refusal, err = l.selectFreeze(write)
+		if named, _ := write.GetNamedFreeze(); result.Refusal == pb.Reason_freeze_not_found && l.History.LacksSeededHistory(named.Origin) {
+			result = Result{Outcome: HistoryMissing}
+		}
 	}
 	write.Derived = postings.EncodeFreezeList(lifted)
 	return result, err

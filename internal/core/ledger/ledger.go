@@ -175,7 +175,7 @@ func (l *Ledger) ApplyRecord(record *postings.Record) error {
 		if record.Kind.RestrictsDebits() && !isBackfilled {
 			l.Reservations.ObserveRestriction(record.Account, record.Timestamp)
 		}
-		if record.Kind.ChangesFreezes() && l.History.Archive.CountSegments() > 0 {
+		if record.Kind.ChangesFreezes() && l.History.RetainsFreezeChanges() && !l.History.IsInSeed(record) {
 			l.History.Archive.RetainFreezeChange(record, postings.Link(l.History.GetArrivalCount()+1))
 		}
 	} else {
@@ -209,7 +209,8 @@ func (l *Ledger) deriveState(record *postings.Record, account accounts.Row) erro
 	if account == nil || account.GetNewest() >= self {
 		return nil
 	}
-	if l.Accounts.SetNewest(record.Account, account, self, record.Ordinal); l.History.IsBackfilled(record) || l.Accounts.IsForeign(record.Account) {
+	if l.Accounts.SetNewest(record.Account, account, self, record.Ordinal); l.History.IsBackfilled(record) || l.Accounts.IsForeign(record.Account) ||
+		l.History.IsInSeed(record) {
 		return nil
 	}
 	if record.Kind.ChangesFreezes() {

@@ -43,16 +43,13 @@ func Format(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
 	return FormatWithCheckpoints(fs, cluster, node, make([]Checkpoint, cluster.GetGroupTable(node.Region()).CountGroups()))
 }
 
-// formatAddedNode starts the shards with the cluster's present layout, since their region is not in the initial one.
 func formatAddedNode(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
 	if region := &cluster.Regions[node.Region()]; region.Version != region.Restore.Version {
 		return errors.New("the region is not new, since its membership has changed: start the node on an empty data directory instead")
 	}
 	var checkpoints []Checkpoint
 	for shard := range cluster.ShardCount {
-		options := ledger.NewOptions(cluster, node.Region(), shard)
-		options.Lifecycles = new(config.NewLifecycles(options.InitialRegionCount)) // The nodes may have different versions of the configuration.
-		checkpoints = append(checkpoints, Checkpoint{State: wire.Marshal(&wire.LedgerState{Layout: options.GetLayout()})})
+		checkpoints = append(checkpoints, Checkpoint{State: ledger.EncodeUnseededState(ledger.NewOptions(cluster, node.Region(), shard))})
 	}
 	return FormatWithCheckpoints(fs, cluster, node, append(checkpoints, Checkpoint{}))
 }

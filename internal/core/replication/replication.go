@@ -56,6 +56,7 @@ type Replicator struct {
 	cutTime    time.Duration
 	pace       sendPace
 	suspension suspension
+	seed       seedTransfer
 }
 
 // linkFlow is the flow control of the link to one peer.
@@ -140,9 +141,9 @@ func (r *Replicator) isHealing(peer int) bool {
 	return r.links.IsReceiving(peer) && r.turn.Now-r.incoming[peer].silentTime < healSpread
 }
 
-// takesStream is false for a region whose addition is not committed, so an aborted one leaves nothing behind.
+// takesStream is false for a region whose addition is not committed, so an aborted one leaves nothing behind. No stream precedes the seed.
 func (r *Replicator) takesStream(origin int) bool {
-	return origin != r.turn.Region && r.ledger.History.GetLifecycles()[origin].State.IsCommitted()
+	return origin != r.turn.Region && r.ledger.History.GetLifecycles()[origin].State.IsCommitted() && !r.ledger.History.NeedsSeed()
 }
 
 func (r *Replicator) canSendStream(peer, origin int) bool {
@@ -490,6 +491,7 @@ func (r *Replicator) Tick() TickResult {
 		}
 	}
 	r.updateSuspension()
+	r.tickSeed()
 	result := TickResult{IsTransferring: r.IsCatchingUp()}
 	isSending, hasMore := r.continueNetChanges()
 	if result.IsTransferring = isSending || result.IsTransferring; hasMore {

@@ -302,6 +302,7 @@ func (l *Leader) ReceiveRegionMessage(message *wire.RegionMessage) {
 	for _, batch := range message.Batches {
 		l.replication.ReceiveBatch(peer, batch)
 	}
+	l.replication.ReceiveSeedMessages(peer, message)
 	if nonce := message.BarrierNonce; nonce != 0 {
 		l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, func() { l.barrier.AnswerPeer(peer, nonce) })
 	}

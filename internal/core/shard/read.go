@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -126,8 +127,11 @@ func (l *Leader) servePaymentLookup(operation *call.Operation) {
 // serveStreamRead answers READ_STREAM. The end includes proposed records, so that a restore waits for them.
 func (l *Leader) serveStreamRead(operation *call.Operation) {
 	origin := int(operation.Stream.GetOrigin())
-	if origin >= l.turn.RegionCount {
-		l.reply.SendFailure(operation, wire.Code_INVALID, "origin is %d, expected less than %d", origin, l.turn.RegionCount)
+	if regions := l.turn.Cluster.Regions; origin >= len(regions) {
+		l.reply.SendFailure(operation, wire.Code_INVALID, "origin is %d, expected less than %d", origin, len(regions))
+		return
+	} else if origin >= l.turn.RegionCount { // The region is being added, and has no stream here yet.
+		l.reply(operation, &wire.Response{Stream: &pb.ReadStreamResponse{ConfigurationVersion: regions[origin].Restore.Version}})
 		return
 	}
 	l.group.Read(func() {

@@ -248,6 +248,8 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 		l.replyConflict(operation)
 	case ledger.Summarized:
 		l.reply(operation, l.newSummarizedFailure(operation.PaymentId))
+	case ledger.HistoryMissing:
+		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the request needs history that shard %d of this added region is still fetching; use another region", l.shard)
 	case ledger.RemainderRefused:
 		l.reply.SendFailure(operation, wire.Code_RESTORED, "id %q: a restore kept %d of its amount, and the other %d fail with %v; "+
 			"retry it once that is fixed", operation.PaymentId, result.PaidAmount, operation.Amount-result.PaidAmount, result.Refusal)

@@ -79,7 +79,7 @@ func (s *service) serveClusterReport(writer http.ResponseWriter, request *http.R
 	ctx, cluster := request.Context(), s.cluster.Load()
 	report := clusterReport{ShardCount: cluster.ShardCount, Region: cluster.Regions[s.node.Region()].Name}
 	var calls sync.WaitGroup
-	for id, node := range cluster.IterateUnretiredNodes() {
+	for id, node := range cluster.IterateRunningRegionNodes() {
 		row := &clusterReportRow{Name: node.Name, Region: cluster.Regions[id.Region()].Name, Gateway: node.Gateway}
 		if node.Witness && node.State != config.NodeRemoved {
 			report.Witnesses = append(report.Witnesses, *row)

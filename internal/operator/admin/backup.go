@@ -140,7 +140,7 @@ func newDiscardedRecordsError(archive *backup.Archive, cause error) error {
 }
 
 func (o *Operator) newBackfillError(shard, origin int) error {
-	return fmt.Errorf("shard %d is still fetching the history of %s after a partition; repeat the backup later", shard, o.Cluster.Regions[origin].Name)
+	return fmt.Errorf("shard %d is still fetching the history of %s, after a partition or the addition of its region; repeat the backup later", shard, o.Cluster.Regions[origin].Name)
 }
 
 // checkRestoredStreams returns an error unless region has every byte of those streams of archive whose origins were restored since its last backup.

@@ -133,7 +133,7 @@ func (o *Operator) fetchConfigurations(ctx context.Context) error {
 // adoptCluster keeps the addresses of the endpoints, which may differ from the configuration's behind a proxy.
 func (o *Operator) adoptCluster(cluster *config.Cluster) {
 	addresses := map[string]string{}
-	for id, node := range cluster.IterateUnretiredNodes() {
+	for id, node := range cluster.IterateRunningRegionNodes() {
 		if known, found := o.addresses[node.Name]; found {
 			addresses[node.Name] = known
 		} else if node.IsServing() && !slices.Contains(o.excludedRegions, cluster.Regions[id.Region()].Name) {
@@ -167,6 +167,9 @@ func (o *Operator) FindRegion(name string) (int, error) {
 	region, found := o.Cluster.FindRegion(name)
 	if !found {
 		return 0, fmt.Errorf("region is %q, expected one of %v", name, o.endpoints.ListRegions())
+	}
+	if o.Cluster.Regions[region].Lifecycle.State == config.RegionAborted {
+		return 0, fmt.Errorf("the addition of region %s was aborted", name)
 	}
 	if o.Cluster.IsRetired(region) {
 		return 0, fmt.Errorf("region %s is retired, and its successor is %s", name, o.Cluster.GetSuccessorNames()[name])

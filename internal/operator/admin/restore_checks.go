@@ -32,7 +32,7 @@ func checkSources(sources []*backup.Archive, cluster *config.Cluster, regions []
 		// A restore of all regions may return to a backup from before the fence.
 		if stored, err := config.Load(source.GetConfigPath()); err == nil && (source.Cut == nil || hasSurvivor) {
 			for _, region := range regions {
-				if stored.Regions[region].Restore.Version < cluster.Regions[region].Restore.DownVersion {
+				if region < len(stored.Regions) && stored.Regions[region].Restore.Version < cluster.Regions[region].Restore.DownVersion {
 					return fmt.Errorf("archive %s predates the fence of %s, so its records may depend on lost ones; omit it",
 						source.Directory, cluster.Regions[region].Name)
 				}

@@ -45,7 +45,7 @@ func listUnsupportedNodes(cluster *config.Cluster, statuses map[string]*pb.NodeS
 			maxVersions[witness] = max(maxVersions[witness], wireVersion)
 		}
 	}
-	for id, node := range cluster.IterateUnretiredNodes() {
+	for id, node := range cluster.IterateRunningRegionNodes() {
 		if slices.Contains(ignoredRegions, id.Region()) {
 			continue
 		}

@@ -21,6 +21,9 @@ type RestoreIdentity struct {
 
 // GetRestoreIdentity returns the identity of the last restore of region.
 func GetRestoreIdentity(cluster *config.Cluster, region int) RestoreIdentity {
+	if cluster.Regions[region].Restore.Count == 0 {
+		return RestoreIdentity{} // The version of an addition stands for no restore.
+	}
 	return RestoreIdentity{Count: cluster.Regions[region].Restore.Count, Version: cluster.Regions[region].Restore.Version}
 }
 
@@ -57,7 +60,7 @@ func (m *Manifest) recordDiskRestores(cluster *config.Cluster, shard replica.Sal
 		return
 	}
 	own := GetRestoreIdentity(cluster, shard.Region)
-	if shard.RestoreVersion == own.Version {
+	if shard.RestoreVersion == cluster.Regions[shard.Region].Restore.Version {
 		m.Restores = map[int]RestoreIdentity{shard.Region: own}
 		return
 	}

@@ -154,6 +154,7 @@ func (p *Planner) NewFence(cluster *config.Cluster, stopTime time.Time) (*config
 	if err := p.resolveRetirements(next); err != nil {
 		return nil, err
 	}
+	next.AbortAddition() // A joining region may have lost records, and is no peer.
 	var historyID uint64
 	if len(p.PeerRegions) == 0 {
 		historyID = next.StartHistory(stopTime)

@@ -140,9 +140,8 @@ func NewCluster(hosts []Host, shardCount int) (*config.Cluster, error) {
 		lastHosts[host.Region] = host
 	}
 	for _, node := range cluster.IterateNodes() {
-		if first := cluster.GetNode(0); config.IsLoopback(node.PeerAddress) != config.IsLoopback(first.PeerAddress) {
-			return nil, fmt.Errorf("%s is at %s and %s at %s, expected loopback addresses for all nodes or for none, since each must reach the other",
-				first.Name, first.PeerAddress, node.Name, node.PeerAddress)
+		if err := CheckReachable(cluster.GetNode(0), node); err != nil {
+			return nil, err
 		}
 	}
 	for index := range cluster.Regions {
@@ -165,6 +164,15 @@ func NewCluster(hosts []Host, shardCount int) (*config.Cluster, error) {
 		}
 	}
 	return cluster, nil
+}
+
+// CheckReachable returns an error if only one of two nodes has a loopback address.
+func CheckReachable(first, second *config.Node) error {
+	if config.IsLoopback(first.PeerAddress) == config.IsLoopback(second.PeerAddress) {
+		return nil
+	}
+	return fmt.Errorf("%s is at %s and %s at %s, expected loopback addresses for all nodes or for none, since each must reach the other",
+		first.Name, first.PeerAddress, second.Name, second.PeerAddress)
 }
 
 func (h Host) formatAddress(port uint16) string {

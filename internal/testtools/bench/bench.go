@@ -98,6 +98,8 @@ type Options struct {
 	DisableLeaderRouting bool
 	// Successors maps each region that is retired during the load to its successor, to which its SDK clients then fail over.
 	Successors map[string]string
+	// AddedRegions are opened during the load. They get none of it, but may have rights.
+	AddedRegions []string
 	// Part divides the run among several processes.
 	Part PartOptions
 	// CheckDeadlines makes an answer after its timeout a violation. With a unary Interface, no node may be paused.
@@ -246,7 +248,7 @@ func (r *run) acceptAssignment(assigned assignment) (err error) {
 
 func (r *run) newChecker() *checker.Checker {
 	return checker.New(checker.Options{
-		Regions: r.regions, DeadlineSlack: deadlineSlack, Exclusive: r.Exclusive, AllAccountsOpen: true, WorkerCount: runtime.GOMAXPROCS(0),
+		Regions: r.regions, AddedRegions: r.AddedRegions, DeadlineSlack: deadlineSlack, Exclusive: r.Exclusive, AllAccountsOpen: true, WorkerCount: runtime.GOMAXPROCS(0),
 		StaticRights: r.AssumeStaticRights,
 		GetAccountID: func(index checker.AccountIndex) string { return r.workload.GetAccountID(int(index)) },
 	})

@@ -29,6 +29,8 @@ type regionMask uint16
 type Options struct {
 	// Regions lists at most 16 region names. Everywhere else a region is an index into it.
 	Regions []string
+	// AddedRegions are opened during the run. They get no request, but may have rights.
+	AddedRegions []string
 	// GetAccountID returns the ID of an account. The checker stores no account IDs.
 	GetAccountID func(AccountIndex) string
 	// DeadlineSlack is the time past a request's timeout that is allowed for transport and scheduling.

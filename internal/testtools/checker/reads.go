@@ -129,9 +129,11 @@ func (c *Checker) recordState(kind ReadKind, account AccountIndex, attempt Attem
 	}
 	balance, held, available := parseAmount(state.GetBalance()), parseAmount(state.GetHeld()), parseAmount(state.GetAvailable())
 	var shareSum int64
-	for _, region := range c.options.Regions {
-		if share, found := state.GetRights()[region]; found {
-			shareSum += parseAmount(share)
+	for _, regions := range [...][]string{c.options.Regions, c.options.AddedRegions} {
+		for _, region := range regions {
+			if share, found := state.GetRights()[region]; found {
+				shareSum += parseAmount(share)
+			}
 		}
 	}
 	if shareSum != available || available+held != balance {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/credentials"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/operator/provision"
@@ -20,6 +21,10 @@ func GetArchiveDirectory(directory string) string {
 	return filepath.Join(directory, archiveDirectoryName)
 }
 
+func (c *Cluster) getArchiveURL() string {
+	return (&url.URL{Scheme: "file", Path: GetArchiveDirectory(c.directory)}).String()
+}
+
 // configureArchive gives every region the default archive, unless it has another. The data directory may have moved since the
 // last start. localHistory is 0 to keep the stored value.
 func (c *Cluster) configureArchive(isFormatted bool, localHistory uint64) error {
@@ -30,10 +35,9 @@ func (c *Cluster) configureArchive(isFormatted bool, localHistory uint64) error 
 	if localHistory != 0 {
 		archive.LocalHistory = localHistory
 	}
-	location := url.URL{Scheme: "file", Path: GetArchiveDirectory(c.directory)}
 	for _, region := range c.configuration.Regions {
 		if stored := archive.URLs[region.Name]; stored == "" || strings.HasPrefix(stored, "file:") && filepath.Base(stored) == archiveDirectoryName {
-			archive.URLs[region.Name] = location.String()
+			archive.URLs[region.Name] = c.getArchiveURL()
 		}
 	}
 	if isFormatted && archive.KeySHA256 == "" {
@@ -43,18 +47,18 @@ func (c *Cluster) configureArchive(isFormatted bool, localHistory uint64) error 
 		}
 		archive.KeySHA256 = key.ComputeSHA256()
 	}
-	return os.MkdirAll(location.Path, 0o700)
+	return os.MkdirAll(GetArchiveDirectory(c.directory), 0o700)
 }
 
 // createArchivePrefixes creates each region's directory and markers in the default archive. A restore needs those, and the nodes create them only
 // some time after their start.
-func (c *Cluster) createArchivePrefixes() error {
-	if c.configuration.Archive == nil {
+func createArchivePrefixes(directory string, configuration *config.Cluster) error {
+	if configuration.Archive == nil {
 		return nil
 	}
-	for _, region := range c.configuration.Regions {
+	for _, region := range configuration.Regions {
 		for _, node := range region.Nodes {
-			path := filepath.Join(GetArchiveDirectory(c.directory), c.configuration.ID, region.Name, objectstore.NodeMarkerPrefix+node.Name)
+			path := filepath.Join(GetArchiveDirectory(directory), configuration.ID, region.Name, objectstore.NodeMarkerPrefix+node.Name)
 			if err := os.MkdirAll(path, 0o700); err != nil {
 				return err
 			}

@@ -50,6 +50,7 @@ type Cluster struct {
 	directory     string
 	logger        *log.Logger
 	configuration *config.Cluster
+	layout        *layout
 	lockFile      *os.File
 	ports         *portRange
 	network       *wan.Network
@@ -116,7 +117,7 @@ func (c *Cluster) launchProcesses(ctx context.Context, options Options) error {
 	if c.ports, err = reservePorts(ctx, layout.BasePort, layout.LastBasePort, countNodes(c.configuration)); err != nil {
 		return err
 	}
-	layout.LastBasePort = c.ports.base
+	c.layout, layout.LastBasePort = layout, c.ports.base
 	c.network = wan.NewNetwork(layout.Topology)
 	if err := c.assignAddresses(); err != nil {
 		return err
@@ -129,7 +130,7 @@ func (c *Cluster) launchProcesses(ctx context.Context, options Options) error {
 		err = c.formatCluster(ctx, layout)
 	}
 	if err == nil {
-		err = c.createArchivePrefixes()
+		err = createArchivePrefixes(c.directory, c.configuration)
 	}
 	if err != nil {
 		return err
@@ -140,7 +141,7 @@ func (c *Cluster) launchProcesses(ctx context.Context, options Options) error {
 	}
 	c.logger.Printf("Starting %d regions of %d nodes, with %d shards, in %s",
 		len(layout.Topology.Regions), layout.NodesPerRegion, layout.ShardCount, c.directory)
-	for _, node := range c.configuration.IterateUnretiredNodes() {
+	for _, node := range c.configuration.IterateRunningRegionNodes() {
 		if err := c.processes[node.Name].start(); err != nil {
 			return err
 		}
@@ -150,15 +151,15 @@ func (c *Cluster) launchProcesses(ctx context.Context, options Options) error {
 
 func (c *Cluster) assignAddresses() error {
 	for id, node := range c.configuration.IterateNodes() {
-		if err := c.assignNodeAddresses(id.Region(), node); err != nil {
+		if err := c.assignNodeAddresses(c.configuration.Regions, id.Region(), node); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// assignNodeAddresses gives a node its ports, and one proxy for each other region.
-func (c *Cluster) assignNodeAddresses(home int, node *config.Node) error {
+// assignNodeAddresses gives a node its ports, and one proxy for each other element of regions.
+func (c *Cluster) assignNodeAddresses(regions []config.Region, home int, node *config.Node) error {
 	node.PeerAddress = c.ports.getAddress(peerPort, c.peerPortCount)
 	c.peerPortCount++
 	if !node.Witness {
@@ -166,7 +167,7 @@ func (c *Cluster) assignNodeAddresses(home int, node *config.Node) error {
 		c.apiPortCount++
 	}
 	node.PeerAddressFrom = map[string]string{}
-	for from, region := range c.configuration.Regions {
+	for from, region := range regions {
 		if from == home {
 			continue
 		}
@@ -198,15 +199,15 @@ func (c *Cluster) createProcesses(executable string) {
 	}
 	c.executable, c.environment = executable, environment
 	for _, node := range c.configuration.IterateNodes() {
-		c.createProcess(node.Name)
+		c.processes[node.Name] = c.newProcess(node.Name)
 		if !node.Witness && len(cpuSets) > 0 {
 			c.processes[node.Name].cpus, cpuSets = cpuSets[0], cpuSets[1:]
 		}
 	}
 }
 
-func (c *Cluster) createProcess(name string) {
-	c.processes[name] = &process{
+func (c *Cluster) newProcess(name string) *process {
+	return &process{
 		name:          name,
 		executable:    c.executable,
 		configPath:    GetNodeConfigPath(c.directory, name),

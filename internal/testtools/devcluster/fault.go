@@ -44,8 +44,9 @@ var faultActions = map[string]faultAction{
 	"slow":      {argumentCount: 2, apply: (*Cluster).slowDownNode},
 	"resume":    newNodeAction((*process).resume),
 
-	ActionAddNode: {argumentCount: 4, apply: (*Cluster).addNode},
-	ActionReload:  {apply: (*Cluster).reloadConfiguration},
+	ActionAddNode:   {argumentCount: 4, apply: (*Cluster).addNode},
+	actionAddRegion: {argumentCount: 2, apply: (*Cluster).addRegion},
+	ActionReload:    {apply: (*Cluster).reloadConfiguration},
 }
 
 // ApplyFault executes one action of FaultUsage, given as its name and arguments. An invalid action changes nothing.

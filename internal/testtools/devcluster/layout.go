@@ -144,22 +144,26 @@ func (l *layout) save(directory string) error {
 func (l *layout) newConfiguration() *config.Cluster {
 	configuration := &config.Cluster{ShardCount: l.ShardCount}
 	for _, name := range l.Topology.Regions {
-		region := config.Region{Name: name}
-		for index := range l.NodesPerRegion {
-			region.Nodes = append(region.Nodes, config.Node{
-				Name: fmt.Sprintf("%s-%d", name, index+1),
-				Zone: fmt.Sprintf("%s-%c", name, 'a'+index%config.ReplicaCount),
-			})
-		}
-		if provision.NeedsWitness(&region) {
-			region.Nodes = append(region.Nodes, provision.NewWitness(&region, ""))
-		}
-		for index := range l.GatewaysPerRegion {
-			region.Nodes = append(region.Nodes, config.Node{Name: provision.GetGatewayName(name, index+1), Gateway: true})
-		}
-		configuration.Regions = append(configuration.Regions, region)
+		configuration.Regions = append(configuration.Regions, l.newRegion(name))
 	}
 	return configuration
+}
+
+func (l *layout) newRegion(name string) config.Region {
+	region := config.Region{Name: name}
+	for index := range l.NodesPerRegion {
+		region.Nodes = append(region.Nodes, config.Node{
+			Name: fmt.Sprintf("%s-%d", name, index+1),
+			Zone: fmt.Sprintf("%s-%c", name, 'a'+index%config.ReplicaCount),
+		})
+	}
+	if provision.NeedsWitness(&region) {
+		region.Nodes = append(region.Nodes, provision.NewWitness(&region, ""))
+	}
+	for index := range l.GatewaysPerRegion {
+		region.Nodes = append(region.Nodes, config.Node{Name: provision.GetGatewayName(name, index+1), Gateway: true})
+	}
+	return region
 }
 
 // lockDirectory creates directory and locks it. Nodes inherit the returned file, so the lock is held until the last

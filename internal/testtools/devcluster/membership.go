@@ -53,7 +53,7 @@ func (c *Cluster) addNode(arguments []string) error {
 		return err
 	}
 	next, node := stored.NewRegionSuccessor(regions[0]), config.Node{Name: arguments[0], Zone: arguments[2], Gateway: arguments[3] == "true"}
-	if err := c.assignNodeAddresses(regions[0], &node); err != nil {
+	if err := c.assignNodeAddresses(stored.Regions, regions[0], &node); err != nil {
 		return err
 	}
 	next.Regions[regions[0]].Nodes = append(next.Regions[regions[0]].Nodes, node)
@@ -81,7 +81,7 @@ func (c *Cluster) startAddedNode(id config.NodeID) error {
 	if err := SaveNodeConfiguration(c.directory, name, source); err != nil {
 		return err
 	}
-	c.createProcess(name)
+	c.processes[name] = c.newProcess(name)
 	return c.processes[name].start()
 }
 
@@ -94,7 +94,7 @@ func (c *Cluster) reloadConfiguration([]string) error {
 		return err
 	}
 	c.configuration = stored
-	for id, node := range stored.IterateNodes() {
+	for id, node := range stored.IterateRunningRegionNodes() {
 		if c.processes[node.Name] == nil {
 			if err := c.startAddedNode(id); err != nil {
 				return err
@@ -102,7 +102,7 @@ func (c *Cluster) reloadConfiguration([]string) error {
 		}
 	}
 	for name, process := range c.processes {
-		if id, found := stored.FindNode(name); !found {
+		if id, found := stored.FindNode(name); !found || stored.Regions[id.Region()].Lifecycle.State == config.RegionAborted {
 			process.terminate()
 			delete(c.processes, name)
 		} else if stored.IsRetired(id.Region()) {

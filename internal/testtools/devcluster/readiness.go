@@ -71,7 +71,7 @@ func (c *Cluster) buildEndpoints() (*client.Endpoints, error) {
 	}
 	endpoints := &client.Endpoints{Token: token, Regions: map[string]client.RegionEndpoints{}, Successors: c.configuration.GetSuccessorNames()}
 	for index, region := range c.configuration.Regions {
-		if c.configuration.IsRetired(index) {
+		if c.configuration.IsRetired(index) || region.Lifecycle.State.IsBeforeOpening() {
 			continue
 		}
 		var nodes []client.NodeEndpoint

@@ -63,7 +63,7 @@ func TestMain(m *testing.M) {
 	_ = os.RemoveAll(workDirectory) // A leftover temporary directory does not affect the result.
 }
 
-// testCluster is a dev cluster with one run of bench. It implements bench.Observer.
+// testCluster is a dev cluster with runs of bench. It implements bench.Observer.
 type testCluster struct {
 	*devcluster.Cluster
 	t         *testing.T
@@ -74,9 +74,9 @@ type testCluster struct {
 	loadStarted chan struct{}
 	confirmationLog
 
-	isUnderLoad            bool
-	cancelConvergenceWatch context.CancelFunc
-	convergenceWatches     errgroup.Group
+	isUnderLoad, hasRunLoad bool
+	cancelConvergenceWatch  context.CancelFunc
+	convergenceWatches      errgroup.Group
 }
 
 // startCluster starts the first regionCount regions of the default topology, with three nodes and a witness each.
@@ -108,12 +108,18 @@ func startClusterWithOptions(t *testing.T, regionCount int, options devcluster.O
 			require.NoError(t, os.RemoveAll(directory))
 		}
 	})
-	c.endpoints, err = c.WaitUntilReady(ctx)
-	require.NoError(t, err)
-	c.clients, err = devcluster.NewClients(c.endpoints, client.Options{})
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, c.clients.Close()) })
+	c.connectClients(ctx)
 	return c
+}
+
+// connectClients replaces the endpoints and the clients with those of the present configuration.
+func (c *testCluster) connectClients(ctx context.Context) {
+	endpoints, err := c.WaitUntilReady(ctx)
+	require.NoError(c.t, err)
+	clients, err := devcluster.NewClients(endpoints, client.Options{})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { require.NoError(c.t, clients.Close()) })
+	c.endpoints, c.clients = endpoints, clients
 }
 
 func (c *testCluster) ObserveLoadStart() { close(c.loadStarted) }
@@ -128,7 +134,7 @@ func (c *testCluster) runLoad(workloadName string, options bench.Options, inject
 	options.Spec, err = workload.Load(workloadName)
 	require.NoError(c.t, err)
 	options.Endpoints, options.Seed, options.Observer = c.endpoints, *seed, c
-	options.SettleTimeout, options.AuditInterval, options.Exclusive = waitTimeout, 500*time.Millisecond, true
+	options.SettleTimeout, options.AuditInterval, options.Exclusive = waitTimeout, 500*time.Millisecond, !c.hasRunLoad
 	var report *bench.Report
 	finished := make(chan struct{})
 	go func() {
@@ -144,6 +150,7 @@ func (c *testCluster) runLoad(workloadName string, options bench.Options, inject
 		c.t.Fatalf("bench ended before the load started: %v", err)
 	}
 	<-finished
+	c.hasRunLoad, c.loadStarted = true, make(chan struct{})
 	require.NoError(c.t, err)
 	require.Empty(c.t, report.Violations)
 	require.Zero(c.t, report.UnknownCount)

@@ -57,7 +57,13 @@ func (s *simulation) sendRequest(target *node, request *wire.Request, timeout ti
 }
 
 func (p *process) submitRequest(request *wire.Request, done responseHandler) {
-	p.enqueueInput(func() { p.host.Submit(request, 0, func(_ int, response *wire.Response) { done(response) }) })
+	p.enqueueInput(func() {
+		if p.s.operator.addition.lacksRegion(p.host.Cluster) && request.Operation != wire.Operation_STATUS {
+			done(wire.NewFailure(wire.Code_UNAVAILABLE, "the request may name a region that the node's API would reject"))
+		} else {
+			p.host.Submit(request, 0, func(_ int, response *wire.Response) { done(response) })
+		}
+	})
 }
 
 func (c *call) finish(response *wire.Response) {
@@ -75,14 +81,16 @@ func (c *call) finish(response *wire.Response) {
 		s.resolveOverdueHold(response)
 		// The checker counts equal times as concurrent, and a request that handle sends must count as later.
 		c.attempt.AnsweredAt = s.now - time.Nanosecond
-		s.regions[c.attempt.Region].adoptConfiguration(cluster, c.attempt.Region)
+		if cluster != nil && !s.operator.addition.lacksRegion(cluster) {
+			s.regions[c.attempt.Region].adoptConfiguration(cluster, c.attempt.Region)
+		}
 		handle(c.attempt, response)
 	})
 }
 
-// adoptConfiguration makes the region's converter render consistency tokens like the server of a node with cluster, unless that is nil.
+// adoptConfiguration makes the region's converter render consistency tokens like the server of a node with cluster.
 func (r *region) adoptConfiguration(cluster *config.Cluster, index int) {
-	if cluster != nil && cluster != r.converterCluster {
+	if cluster != r.converterCluster {
 		r.converterCluster, *r.converter = cluster, *server.NewConverter(cluster, index)
 	}
 }
@@ -189,6 +197,9 @@ func (c blockingCluster) ListEntries(region int, source *pb.ListEntriesRequest) 
 }
 
 func (c blockingCluster) GetAudit(region int) (*pb.Audit, error) {
+	if c.s.operator.addition.isUnopened(region) {
+		region = 0
+	}
 	response := c.s.callNode(c.s.drawEntryNode(region), &wire.Request{Operation: wire.Operation_AUDIT})
 	return response.GetAudit(), server.ConvertError(response)
 }

@@ -17,6 +17,8 @@ type operator struct {
 	split *splitOperator
 	// retirement is nil unless the run retires a region.
 	retirement *retirementOperator
+	// addition is nil unless the run adds a region.
+	addition *additionOperator
 	// memberships holds every membership that a node has run.
 	memberships map[membershipKey]*config.Region
 	// observedDigests holds the digests of the configurations that simulation.cluster includes.
@@ -33,8 +35,8 @@ type operator struct {
 }
 
 type membershipKey struct {
-	region                int
-	restoreCount, version uint64
+	region                  int
+	restoreVersion, version uint64
 }
 
 // startOperator must precede newNetwork.
@@ -69,7 +71,7 @@ func (o *operator) observeCluster(cluster *config.Cluster) {
 	o.observedDigests[digest], o.s.cluster = true, o.s.cluster.Merge(cluster)
 	for index := range cluster.Regions {
 		region := &cluster.Regions[index]
-		key := membershipKey{index, region.Restore.Count, region.Version}
+		key := membershipKey{index, region.Restore.Version, region.Version}
 		if known := o.memberships[key]; known == nil {
 			o.memberships[key] = region
 			o.s.logger.Info("membership", "region", region.Name, "version", region.Version, "groups", fmt.Sprint(region.Groups))

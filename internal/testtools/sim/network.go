@@ -68,6 +68,9 @@ func (n *network) sendMessage(sent message, bulk bool) {
 	if n.observe != nil {
 		n.observe(sent)
 	}
+	if bulk && s.operator.addition.isWithheld(sent) {
+		return
+	}
 	if path.delayQueue != nil {
 		path.delayQueue.enqueueMessage(sent, bulk)
 	} else if path.bottleneck == nil || !path.bottleneck.enqueueMessage(sent, bulk) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -57,6 +58,8 @@ type node struct {
 
 	// cluster is the content of the configuration file.
 	cluster *config.Cluster
+	// reopenedCluster, if set, replaces it at the next start, which stands for a reopening within the process.
+	reopenedCluster *config.Cluster
 	// isAbsent means that the node has not been added yet, or has been removed.
 	isAbsent bool
 	// stopCount is the number of active faults that keep the node stopped.
@@ -109,13 +112,16 @@ type diskTask struct {
 func (s *simulation) startCluster() {
 	cluster := s.scenario.cluster
 	s.cluster = cluster
+	addition := newAdditionOperator(s)
 	for index := range cluster.Regions {
 		s.regions = append(s.regions, &region{converter: server.NewConverter(cluster, index), placement: cluster.PlaceGroups(index)})
 	}
 	for id, settings := range cluster.IterateNodes() {
-		created := &node{s: s, id: id, name: settings.Name, index: len(s.nodes), disk: memfs.New(), cluster: cluster}
-		if err := replica.Format(created.disk, cluster, id); err != nil {
-			failRun("format %s: %w", created.name, err)
+		created := &node{s: s, id: id, name: settings.Name, index: len(s.nodes), disk: memfs.New(), cluster: s.cluster}
+		if created.isAbsent = addition.isUnopened(id.Region()); !created.isAbsent {
+			if err := replica.Format(created.disk, s.cluster, id); err != nil {
+				failRun("format %s: %w", created.name, err)
+			}
 		}
 		s.nodes = append(s.nodes, created)
 		home := s.regions[id.Region()]
@@ -128,6 +134,7 @@ func (s *simulation) startCluster() {
 		s.scheduleAfter(s.random.drawUniform(20*time.Millisecond), created.startProcess)
 	}
 	s.operator = startOperator(s)
+	s.operator.addition = addition
 	s.network, s.client = newNetwork(s), &client{s: s}
 }
 
@@ -140,8 +147,10 @@ func (n *node) startProcess() {
 	s.logger.Info("start", "node", n.name)
 	p := &process{node: n, startedAt: s.now}
 	n.process = p
+	cluster := cmp.Or(n.reopenedCluster, n.cluster)
+	n.reopenedCluster = nil
 	host, err := replica.NewHost(replica.Options{
-		Cluster: n.cluster, OnCluster: n.storeCluster, Node: n.id, FS: n.disk, Scheduler: p, Network: p, Clock: p,
+		Cluster: cluster, OnCluster: n.storeCluster, Node: n.id, FS: n.disk, Scheduler: p, Network: p, Clock: p,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: s.logger.With("node", n.name),
 		Tuning: s.scenario.tuning, Archive: p.getArchive(), Pacer: &p.pacer, SkipWitnessCheck: s.options.SkipWitnessCheck,
 		RecreationDelay: s.recreationDelay, GetResources: getAmpleResources, SampleUtilization: n.sampleUtilization, ReadCPUTime: p.meter.getCPUTime,
@@ -250,6 +259,10 @@ func (p *process) handleError(err error) {
 	s.logger.Warn("host failed", "node", p.name, "error", err)
 	p.closeHost()
 	switch {
+	case errors.Is(err, replica.ErrRegionAdded) && p.host != nil:
+		p.reopenedCluster = p.host.Cluster
+		s.scheduleAfter(s.random.drawUniform(50*time.Millisecond), p.startProcess)
+	case errors.Is(err, replica.ErrRemoved) && s.operator.addition.isDiscarded(p.node):
 	case errors.Is(err, replica.ErrDiskUnusable) || errors.Is(err, storage.ErrCorrupt):
 		if s.regions[p.id.Region()].damagedNode != p.node && !p.isRolledBack {
 			failRun("%s discarded an undamaged disk: %w", p.name, err)

@@ -94,7 +94,7 @@ func (s *simulation) drawArchive() {
 			}
 			if s.client.isLoading {
 				// Only one region depends on the others, so that no two lose the same bytes.
-				home.store.damageUpload(index == 0 && s.countLastingRegions() > 1 && random.drawChance(0.5))
+				home.store.damageUpload(index == 0 && s.countLastingRegions() > 1 && !s.operator.addition.isSecondRegion() && random.drawChance(0.5))
 			}
 			s.scheduleAfter(max(drawLogUniform(random, 50*time.Millisecond, 2*time.Second), s.client.suspendedUntil-s.now), changeFault)
 		}

@@ -12,7 +12,7 @@ import (
 
 // drawRightsRegions returns any list of distinct regions, the empty one included.
 func (s *simulation) drawRightsRegions() (names []string) {
-	for _, region := range s.random.Perm(len(s.regions))[:s.random.IntN(min(len(s.regions), 3)+1)] {
+	for _, region := range s.random.Perm(s.countServingRegions())[:s.random.IntN(min(s.countServingRegions(), 3)+1)] {
 		names = append(names, s.scenario.topology.Regions[region])
 	}
 	return names
@@ -33,7 +33,7 @@ func (t *randomTraffic) sendPlacementProbe() {
 	}
 	region, request := t.drawRegion(), new(wire.Request)
 	requireValid(t.s.regions[region].converter.ConvertPlacementHint(&pb.PlacementHint{
-		AccountId: t.accountIDs[account], Region: drawElement(random, t.s.scenario.topology.Regions...),
+		AccountId: t.accountIDs[account], Region: drawElement(random, t.s.listServingRegionNames()...),
 		Amount: drawElement(random, 0, t.drawAmount()), DurationSeconds: uint32(drawLogUniform(random, 1, 100)),
 	}, request))
 	t.s.sendRequest(t.s.drawEntryNode(region), request, server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) {

@@ -50,7 +50,7 @@ type retirementOperator struct {
 func (s *simulation) isRetiring() bool {
 	options := &s.options
 	isDrawn := options.Workload == nil && options.Seed%upgradeSeedInterval != 0 && options.Seed%grownSeedInterval == retirementSeedRemainder &&
-		!options.ChangeMembership && !options.SplitsShards && slices.Contains(options.Faults, retirementFault)
+		!options.ChangeMembership && !options.SplitsShards && !options.AddsRegion && slices.Contains(options.Faults, retirementFault)
 	return options.RetiresRegion || isDrawn
 }
 
@@ -290,7 +290,9 @@ func (s *simulation) countLastingRegions() int {
 	return len(s.regions)
 }
 
-func (s *simulation) drawMemberRegion() int { return s.getServingRegion(s.random.IntN(len(s.regions))) }
+func (s *simulation) drawMemberRegion() int {
+	return s.getServingRegion(s.random.IntN(s.countServingRegions()))
+}
 
 // getLastingRegion returns region, or its successor if the run retires it. A feed's cursor is valid in one region only.
 func (s *simulation) getLastingRegion(region int) int {
@@ -300,8 +302,11 @@ func (s *simulation) getLastingRegion(region int) int {
 	return region
 }
 
-// hasWrongClockMajority reports whether wrongRegions are a majority of the regions, with or without one that the run retires.
+// hasWrongClockMajority reports whether wrongRegions are a majority of the regions, with or without one that the run adds or retires.
 func (s *simulation) hasWrongClockMajority(wrongRegions []*region) bool {
+	if o := s.operator.addition; o != nil && !slices.Contains(wrongRegions, s.regions[o.region]) {
+		return len(wrongRegions) > (len(s.regions)-1)/2
+	}
 	if o := s.operator.retirement; o != nil && o.region < len(s.regions) && !slices.Contains(wrongRegions, s.regions[o.region]) {
 		return len(wrongRegions) > (len(s.regions)-1)/2
 	}

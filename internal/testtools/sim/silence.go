@@ -33,7 +33,7 @@ func (s *simulation) sampleSilence() {
 			isSilent := func(peer *region) bool {
 				return peer != home && !slices.ContainsFunc(peer.servers, func(target *node) bool { return s.canAnswer(target, observer) })
 			}
-			if observer.process != nil && slices.ContainsFunc(s.regions, isSilent) {
+			if observer.process != nil && slices.ContainsFunc(s.regions[:len(s.cluster.ListCommittedRegions())], isSilent) {
 				s.silenceMonitor.silenceTimes[index] = s.now
 			}
 		}

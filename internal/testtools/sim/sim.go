@@ -68,6 +68,8 @@ type Options struct {
 	SplitsShards bool
 	// RetiresRegion retires a region during the load, which otherwise only some seeds do. It excludes ChangeMembership and SplitsShards.
 	RetiresRegion bool
+	// AddsRegion adds the last region during the load, which otherwise only some seeds do. It excludes the three options above.
+	AddsRegion bool
 	// EnvelopeSize overrides that of turn.Tuning.
 	EnvelopeSize int
 	// MemorySize, unless it is 0, replaces that of turn.Tuning.
@@ -210,8 +212,9 @@ func (s *simulation) runPhases() {
 		s.operator.split.scheduleSplit()
 	}
 	s.operator.retirement.scheduleRetirement()
+	s.operator.addition.scheduleAddition()
 	var meter *usageMeter
-	if s.options.Workload != nil && len(s.options.Faults) == 0 && !s.options.ChangeMembership {
+	if s.options.Workload != nil && len(s.options.Faults) == 0 && !s.options.ChangeMembership && !s.options.AddsRegion {
 		meter = startUsageMeter(s)
 	}
 	s.checker.RecordHealthyPeriod(healthySince, injector.injectFaults())
@@ -219,6 +222,7 @@ func (s *simulation) runPhases() {
 		s.usage = meter.buildReport()
 	}
 	injector.healAll()
+	s.operator.addition.waitUntilFinished()
 	s.client.isLoading = false
 	s.setProcessors(false)
 	if s.options.SkipsVerification {

@@ -38,6 +38,8 @@ func TestEachFaultAlone(t *testing.T) {
 			switch name {
 			case archiveFault:
 				seed |= 1 // Only odd seeds have an archive.
+			case additionFault:
+				seed = additionSeedRemainder
 			case splitFault:
 				seed = grownSeedInterval
 			case retirementFault:

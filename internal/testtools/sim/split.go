@@ -40,7 +40,7 @@ type splitOperator struct {
 // isSplitting reports whether the run splits its shards.
 func (s *simulation) isSplitting() bool {
 	isDrawn := s.options.Workload == nil && s.options.Seed%upgradeSeedInterval != 0 && s.options.Seed%grownSeedInterval == 0
-	return s.options.SplitsShards || isDrawn && !s.options.ChangeMembership && !s.options.RetiresRegion && slices.Contains(s.options.Faults, splitFault)
+	return s.options.SplitsShards || isDrawn && !s.options.ChangeMembership && !s.options.RetiresRegion && !s.options.AddsRegion && slices.Contains(s.options.Faults, splitFault)
 }
 
 // countSplitNodes returns the number of nodes that join each region for the children.

@@ -62,7 +62,7 @@ func newRandomTraffic(s *simulation) *randomTraffic {
 	addAccounts := func(name string, count int) accountRange {
 		start := len(t.accountIDs)
 		for index := range count {
-			t.accountIDs = append(t.accountIDs, fmt.Sprintf("%s.%s%d", drawElement(s.random, s.scenario.topology.Regions...), name, index))
+			t.accountIDs = append(t.accountIDs, fmt.Sprintf("%s.%s%d", drawElement(s.random, s.listServingRegionNames()...), name, index))
 		}
 		return accountRange{checker.AccountIndex(start), checker.AccountIndex(len(t.accountIDs))}
 	}
@@ -76,12 +76,29 @@ func newRandomTraffic(s *simulation) *randomTraffic {
 	t.funders, t.payees = addAccounts("funder", funderAccountCount), addAccounts("payee", payeeAccountCount)
 	t.closing = addAccounts("closing", closingAccountCount)
 	t.busy, t.late = addAccounts("busy", busyCount), addAccounts("late", lateAccountCount)
+	if s.operator.addition != nil {
+		t.planAddedAccounts(s.operator.addition)
+	}
 	t.nextLate, t.paymentCounts, t.estimates = t.late.start, make([]int, len(t.accountIDs)), make([]int64, len(t.accountIDs))
 	t.closedSet = t.closed.listAccounts()
 	rate := min(float64(drawLogUniform(s.random, 2500, 6000)), 200+3*float64(busyCount))
 	t.meanBurstSize = max(1, int(rate*t.burstInterval.Seconds()))
 	s.logger.Info("traffic", "busy_accounts", busyCount, "rate", rate, "burst_interval", t.burstInterval)
 	return t
+}
+
+// planAddedAccounts appends late accounts of the added region, which the traffic uses and opens once that is open.
+func (t *randomTraffic) planAddedAccounts(addition *additionOperator) {
+	for index := range lateAccountCount {
+		t.accountIDs = append(t.accountIDs, fmt.Sprintf("%s.added%d", addition.settings.Name, index))
+	}
+	addition.onOpen = func() {
+		t.s.client.drawsDurability = true
+		t.nextLate, t.late.end = t.late.end, checker.AccountIndex(len(t.accountIDs))
+		for ; t.s.client.isLoading && t.nextLate < t.late.end-lateAccountCount/2; t.nextLate++ {
+			t.sendPayment(t.drawOpening(t.nextLate, "USD"))
+		}
+	}
 }
 
 func (t *randomTraffic) getAccountID(account checker.AccountIndex) string {
@@ -95,7 +112,7 @@ func (t *randomTraffic) drawAccount(from accountRange) checker.AccountIndex {
 func (t *randomTraffic) drawRegion() int { return t.s.drawMemberRegion() }
 
 // drawPrefixRegion may return a retired region.
-func (t *randomTraffic) drawPrefixRegion() int { return t.s.random.IntN(len(t.s.regions)) }
+func (t *randomTraffic) drawPrefixRegion() int { return t.s.random.IntN(t.s.countServingRegions()) }
 
 func (t *randomTraffic) drawAmount() int64 { return 1 + t.s.random.Int64N(2*typicalAmount) }
 
@@ -121,7 +138,7 @@ func (t *randomTraffic) listOpenings() (openings []checker.Write) {
 
 func (t *randomTraffic) startLoad() {
 	t.s.checker.DeclareAccountSet(t.closedSet)
-	t.s.client.drawsDurability = true
+	t.s.client.drawsDurability = t.s.countServingRegions() > 1 // Otherwise the durability two_regions is invalid.
 	firstHalf, _ := t.splitExchangeAccounts()
 	t.s.checker.DeclareAccountSet(firstHalf.listAccounts())
 	feed := &feedReader{s: t.s, region: t.s.getLastingRegion(t.drawRegion())}

@@ -24,7 +24,7 @@ func (s *simulation) newTraffic() traffic {
 		return newRandomTraffic(s)
 	}
 	source, err := workload.New(s.options.Workload, workload.Options{
-		Regions: s.scenario.topology.Regions, Seed: s.options.Seed, AccountCount: s.options.AccountCount, Rate: s.options.Rate,
+		Regions: s.listServingRegionNames(), Seed: s.options.Seed, AccountCount: s.options.AccountCount, Rate: s.options.Rate,
 	})
 	if err != nil {
 		failRun("workload: %w", err)

@@ -95,6 +95,18 @@ func ParseJSON(data []byte) (*Topology, error) {
 	return &topology, nil
 }
 
+// ReplaceLastRegion returns a copy with the first keptCount regions, and then the named one, which has roundTrip to each of them.
+func (t *Topology) ReplaceLastRegion(keptCount int, name string, roundTrip time.Duration) *Topology {
+	next := &Topology{Regions: append(slices.Clone(t.Regions[:keptCount]), name)}
+	for first, firstName := range t.Regions[:keptCount] {
+		for second := first + 1; second < keptCount; second++ {
+			next.Links = append(next.Links, t.GetLink(first, second))
+		}
+		next.Links = append(next.Links, Link{Between: []string{firstName, name}, RoundTripMillis: float64(roundTrip) / float64(time.Millisecond)})
+	}
+	return next
+}
+
 // GetLink returns the link between Regions[from] and Regions[to]. Within one region it returns the zero Link.
 func (t *Topology) GetLink(from, to int) Link {
 	if index := t.findLink(t.Regions[from], t.Regions[to]); index >= 0 {

@@ -144,6 +144,12 @@ func (a *Audit) examineRecord(record *postings.Record) error {
 		a.totals.Add(record, a.auditor.accounts.GetCurrency(record.Account), -1)
 	}
 	switch owner, counter := record.Account.GetOwner(), record.Account.GetCounter(); {
+	case record.Kind == postings.KindOpening && a.auditor.history.IsBeforeSeed(record):
+		// A Rewind may have undone the openings of later accounts, which have arrived earlier.
+		a.balances.Corrections[record.Account] = a.balances.Corrections[record.Account].AddAmount(-record.GetBalanceChange())
+		if !a.auditor.accounts.IsForeign(record.Account) {
+			a.undoneOpeningCount++
+		}
 	case record.Kind == postings.KindOpening:
 		// An owner assigns counters in timestamp order.
 		a.accountCounts[owner] = min(a.accountCounts[owner], counter)

@@ -17,8 +17,11 @@ func (f *Files) countImagedArrivals() uint64 {
 // ImageBytesPerAccount approximates the size of an image.
 const ImageBytesPerAccount = 32
 
-// isImaged reports whether the image includes the postings and the net changes of the first segmentCount segments.
+// isImaged reports whether the image includes the postings, the net changes and the seed of the first segmentCount segments.
 func (f *Files) isImaged(segmentCount int) bool {
+	if f.history.HasSeed() && segmentCount > 0 && f.countImagedArrivals() == 0 {
+		return false
+	}
 	for origin := range f.history.CountOrigins() {
 		var imagedCount uint64
 		if f.countImagedArrivals() > 0 {

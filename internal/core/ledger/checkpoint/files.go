@@ -21,7 +21,7 @@ import (
 // EstimateReplayWork returns the number of applied postings that the accounts or the index lack, plus the approximate number of accounts
 // in an image that is not loaded yet.
 func (f *Files) EstimateReplayWork() uint64 {
-	count := f.history.GetArrivalCount() - f.replayed
+	count := f.history.GetArrivalCount() - f.replayed + f.history.CountUnloadedSeedBytes()/ImageBytesPerAccount
 	if f.images.isLoading {
 		count += f.images.currentFile.GetLength() / ImageBytesPerAccount
 	}
@@ -180,7 +180,7 @@ const maxUnwrittenBytes = 64 << 20
 
 // IsCurrent reports whether the accounts and the index include all applied postings. Only then may they be read.
 func (f *Files) IsCurrent() bool {
-	return f.replayed == f.history.GetArrivalCount() && !f.images.isLoading && len(f.history.ArchivedNetChanges) == 0
+	return f.replayed == f.history.GetArrivalCount() && !f.images.isLoading && len(f.history.ArchivedNetChanges) == 0 && !f.history.HasUnloadedSeed()
 }
 
 // IsBacklogged reports whether the disk is too far behind for more history to be added.
@@ -230,6 +230,11 @@ func (f *Files) replayArrivals(limit int) error {
 }
 
 func (f *Files) deriveArrivals(limit int) error {
+	for f.history.HasUnloadedSeed() {
+		if err := f.history.LoadNextSeedPage(); err != nil || limit <= arrivalsPerStep {
+			return err
+		}
+	}
 	if len(f.history.ArchivedNetChanges) > 0 {
 		return f.history.LoadArchivedNetChange()
 	}

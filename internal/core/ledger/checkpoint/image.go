@@ -77,7 +77,7 @@ func (f *Files) getImageName(start uint64) string {
 func (f *Files) canContinueImage() bool {
 	images := &f.images
 	switch {
-	case !f.IsCurrent() || f.accounts.IsFolding() || f.transfer != nil || (f.isBasePinned && f.history.Archive.DeletedCount > 0):
+	case !f.IsCurrent() || f.accounts.IsFolding() || f.history.IsSeedAhead() || f.transfer != nil || (f.isBasePinned && f.history.Archive.DeletedCount > 0):
 		return false
 	case images.file != nil:
 		return !images.syncing && images.file.CountUnwrittenBytes() <= maxUnwrittenImageBytes

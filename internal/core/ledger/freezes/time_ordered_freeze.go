@@ -78,7 +78,7 @@ func (r *Resolver) ListFreezesOfVersion3(key postings.AccountKey) ([]postings.Fr
 
 // visitFreezeChanges calls visit with the freezes and unfreezes that an account with a time-ordered one includes, newest first.
 func (r *Resolver) visitFreezeChanges(key postings.AccountKey, visit func(record *postings.Record)) error {
-	if r.history.Archive.CountSegments() == 0 {
+	if !r.history.RetainsFreezeChanges() {
 		return r.index.VisitPostings(key, 1, r.accounts.GetPostingCount(key), func(_ uint64, record *postings.Record) {
 			if record.Kind.ChangesFreezes() {
 				visit(record)
@@ -98,17 +98,25 @@ func (r *Resolver) visitFreezeChanges(key postings.AccountKey, visit func(record
 }
 
 // RetainFreezeChanges copies what visitFreezeChanges reads into the replicated state, before the first segment is sealed.
-func (r *Resolver) RetainFreezeChanges() error {
+func (r *Resolver) RetainFreezeChanges() (err error) {
+	if r.history.RetainsFreezeChanges() {
+		return nil
+	}
 	for _, key := range r.accounts.ListFreezeRegisterKeys() {
-		var changes []*wire.FreezeChange
-		// Any link after that of the account's previous posting orders the change.
-		if err := r.visitFreezeChanges(key, func(record *postings.Record) {
-			changes = append(changes, history.NewFreezeChange(record, record.Previous+1))
-		}); err != nil {
+		if r.history.Archive.FreezeChanges[key], err = r.ListFreezeChanges(key); err != nil {
 			return err
 		}
-		slices.Reverse(changes)
-		r.history.Archive.FreezeChanges[key] = changes
 	}
 	return nil
+}
+
+// ListFreezeChanges returns what visitFreezeChanges reads, oldest first.
+func (r *Resolver) ListFreezeChanges(key postings.AccountKey) (changes []*wire.FreezeChange, _ error) {
+	// Any link after that of the account's previous posting orders the change.
+	err := r.visitFreezeChanges(key, func(record *postings.Record) {
+		record.Account = key
+		changes = append(changes, history.NewFreezeChange(record, record.Previous+1))
+	})
+	slices.Reverse(changes)
+	return changes, err
 }

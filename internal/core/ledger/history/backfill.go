@@ -28,7 +28,7 @@ func (s *Store) GetMissingHistory(origin int) MissingHistory {
 // FindIncompleteOrigin returns an origin whose history is incomplete, or false if all applied postings are in the history.
 func (s *Store) FindIncompleteOrigin() (int, bool) {
 	for origin := range s.origins {
-		if log := &s.origins[origin]; log.filledCount < len(log.ranges) {
+		if log := &s.origins[origin]; log.filledCount < len(log.ranges) || s.seed != nil && s.cut.Vector[origin] < s.seed.ceiling[origin] {
 			return origin, true
 		}
 	}
@@ -36,7 +36,7 @@ func (s *Store) FindIncompleteOrigin() (int, bool) {
 }
 
 // ReceiveBackfill adds the records that continue the first missing range to the history, and passes their postings to apply. Their
-// net change has already changed the accounts, and has added the postings that are not summable.
+// net change has already changed the accounts, and has added the postings that are not summable. A seed has added none.
 func (s *Store) ReceiveBackfill(origin int, batch stream.Batch, apply func(record *postings.Record) error) error {
 	log := &s.origins[origin]
 	start, end := log.getMissing()
@@ -45,6 +45,7 @@ func (s *Store) ReceiveBackfill(origin int, batch stream.Batch, apply func(recor
 	if len(records) == 0 || (next.Offset >= end.Offset && next != end) {
 		return nil
 	}
+	isSeeded := s.LacksSeededHistory(origin)
 	log.backfill.append(records)
 	if log.backfillHash = next.Hash; next == end {
 		log.filledCount++
@@ -59,7 +60,7 @@ func (s *Store) ReceiveBackfill(origin int, batch stream.Batch, apply func(recor
 				}
 			} else if err := record.DecodeStreamRecord(records); err != nil {
 				return err
-			} else if record.Origin, record.Offset = origin, offset; record.IsSummable() {
+			} else if record.Origin, record.Offset = origin, offset; record.IsSummable() || isSeeded {
 				if count++; record.IsSummary() {
 					log.summaries.addSummary(log.historyTimestamp, record.Timestamp)
 				}
@@ -77,8 +78,8 @@ func (s *Store) ReceiveBackfill(origin int, batch stream.Batch, apply func(recor
 	return nil
 }
 
-// IsBackfilled reports whether the effects of record came with a net change.
+// IsBackfilled reports whether the effects of record came with a net change, or before a seed.
 func (s *Store) IsBackfilled(record *postings.Record) bool {
 	_, isNetted := s.origins[record.Origin].findRange(record.Offset)
-	return isNetted
+	return isNetted || s.IsBeforeSeed(record)
 }

@@ -15,8 +15,11 @@ func (c *Coverage) HasPosting(timestamp cut.Timestamp) bool {
 	return timestamp <= c.Cut && (timestamp <= c.MissingAfter || timestamp > c.MissingUntil)
 }
 
-// GetCoverage returns the shard's coverage of origin.
+// GetCoverage returns the shard's coverage of origin. It has none while it lacks the start of the stream, from which no restore could be built.
 func (s *Store) GetCoverage(origin int) Coverage {
+	if s.LacksSeededHistory(origin) {
+		return Coverage{}
+	}
 	coverage := Coverage{Cut: s.cut.Vector[origin]}
 	if log := &s.origins[origin]; log.filledCount < len(log.ranges) {
 		coverage.MissingAfter, coverage.MissingUntil = log.historyTimestamp, log.ranges[len(log.ranges)-1].floor

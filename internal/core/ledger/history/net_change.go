@@ -135,14 +135,17 @@ func (s *Store) ListFoldCounts() []uint64 {
 
 // ResetFolds is called when an image with the ListFoldCounts counts replaces the account table.
 func (s *Store) ResetFolds(counts []uint64) {
-	s.ArchivedNetChanges = nil
+	s.ArchivedNetChanges, s.loadedSeed = nil, loadedSeed{isImaged: true}
 	for origin := range s.origins {
 		s.origins[origin].queuedCount = int(GetElement(counts, origin))
 	}
 }
 
-// CanRewind reports whether the state at the cut vector can still be derived. A net change cannot be undone.
+// CanRewind reports whether the state at the cut vector can still be derived. A net change or a seed cannot be undone.
 func (s *Store) CanRewind(vector *cut.Vector) bool {
+	if s.seed != nil && !vector.Covers(&s.seed.ceiling) {
+		return false
+	}
 	for origin := range s.origins {
 		if ranges := s.origins[origin].ranges; len(ranges) > 0 && ranges[len(ranges)-1].floor > vector[origin] {
 			return false

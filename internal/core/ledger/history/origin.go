@@ -60,7 +60,7 @@ type streamEnd struct {
 	marker cut.Cut
 }
 
-// NettedRange is a part of a stream that was applied as a net change.
+// NettedRange is a part of a stream that was applied as a net change, or with a seed.
 type NettedRange struct {
 	Start, End stream.Cursor
 	// floor is at least the timestamp of every posting before end.
@@ -72,6 +72,9 @@ type NettedRange struct {
 	// netChangeOffset and netChangeSize locate the net change in the net change log.
 	netChangeOffset, netChangeSize uint64
 }
+
+// isSeeded reports whether the range has no net change.
+func (r *NettedRange) isSeeded() bool { return r.netChangeSize == 0 }
 
 func (r *NettedRange) getBackfillEnd() uint64 {
 	return r.backfillOffset + r.End.Offset - r.Start.Offset

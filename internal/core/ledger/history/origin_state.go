@@ -62,11 +62,14 @@ func (s *Store) restoreOrigin(log *OriginLog, state *wire.OriginState) error {
 		if log.ranges[index].getBackfillEnd() <= log.backfill.Length {
 			log.filledCount++
 		}
-		if index >= log.queuedCount && stored.NetChangeOffset < log.netChanges.File.GetStart() {
+		switch {
+		case log.ranges[index].isSeeded():
+			log.queuedCount = max(log.queuedCount, index+1)
+		case index >= log.queuedCount && stored.NetChangeOffset < log.netChanges.File.GetStart():
 			s.ArchivedNetChanges = append(s.ArchivedNetChanges,
 				archivedNetChange{new(netchange.NetChange), &log.netChanges, stored.NetChangeOffset, stored.NetChangeSize})
 			s.queueFold(log, s.ArchivedNetChanges[len(s.ArchivedNetChanges)-1].netChange)
-		} else if index >= log.queuedCount {
+		case index >= log.queuedCount:
 			netChange := new(netchange.NetChange)
 			if err := log.loadNetChange(netChange, stored.NetChangeOffset, stored.NetChangeSize); err != nil {
 				return err

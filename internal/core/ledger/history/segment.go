@@ -121,7 +121,7 @@ func (a *archiveState) ApplyCatalog(encoded []byte) error {
 }
 
 func (a *archiveState) encodeState() *wire.ArchiveState {
-	if a.CountSegments() == 0 {
+	if a.CountSegments() == 0 && len(a.FreezeChanges) == 0 {
 		return nil
 	}
 	state := &wire.ArchiveState{
@@ -179,6 +179,9 @@ func (s *Store) FreeDeletedHistory(files *wire.LedgerFiles) {
 func NewFreezeChange(record *postings.Record, self postings.Link) *wire.FreezeChange {
 	return &wire.FreezeChange{Account: uint32(record.Account), Link: uint64(self), Origin: uint32(record.Origin), Posting: record.AppendTo(nil)}
 }
+
+// RetainsFreezeChanges reports whether Archive.FreezeChanges is maintained, since an account's chain may lack them or need the archive.
+func (s *Store) RetainsFreezeChanges() bool { return s.Archive.CountSegments() > 0 || s.seed != nil }
 
 // RetainFreezeChange is called with each later posting that may be a freeze or unfreeze.
 func (a *archiveState) RetainFreezeChange(record *postings.Record, self postings.Link) {

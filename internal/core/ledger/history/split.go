@@ -17,10 +17,10 @@ func (s *Store) DiscardStagedNetChanges() {
 func (s *Store) SetSplitVector(vector cut.Vector) { s.splitVector = vector }
 
 // HasInheritedGap reports whether the stream of origin lacks records between start and end for which the shard has only a net change from
-// before its last split. The totals of that include foreign accounts.
+// before its last split. The totals of that include foreign accounts. A gap of a seed, which has no net change, counts too.
 func (s *Store) HasInheritedGap(origin int, start, end uint64) bool {
 	log := &s.origins[origin]
 	return slices.ContainsFunc(log.ranges[log.filledCount:], func(netted NettedRange) bool {
-		return netted.floor <= s.splitVector[origin] && netted.Start.Offset < end && start < netted.End.Offset
+		return (netted.floor <= s.splitVector[origin] || netted.isSeeded()) && netted.Start.Offset < end && start < netted.End.Offset
 	})
 }

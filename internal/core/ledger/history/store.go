@@ -33,6 +33,9 @@ type Store struct {
 	Archive            archiveState
 	timeMarks          timeMarks
 	ArchivedNetChanges []archivedNetChange
+	// seed is nil unless the shard has started from one.
+	seed       *seed
+	loadedSeed loadedSeed
 
 	// covered is the result of CollectCut, in which the postings of an origin end at coveredEnds[origin].
 	covered      []stagedPosting
@@ -142,7 +145,7 @@ func (s *Store) EncodeState() *wire.LedgerState {
 	regionCount := s.regionCount
 	state := &wire.LedgerState{
 		Cut: s.cut.Encode(regionCount), ArrivalCount: s.arrivalCount, WideArrivalCount: s.arrivals.countWideRecords(),
-		Archive: s.Archive.encodeState(), TimeMarks: s.timeMarks.encodeState(),
+		Archive: s.Archive.encodeState(), TimeMarks: s.timeMarks.encodeState(), Seed: s.seed.encodeState(regionCount),
 	}
 	for index := range regionCount {
 		state.Origins = append(state.Origins, s.origins[index].encodeState(regionCount))
@@ -161,6 +164,7 @@ func (s *Store) RestoreState(state *wire.LedgerState, lengths []uint64) error {
 		log.Length = length
 	}
 	s.arrivals.setWideCount(state.WideArrivalCount)
+	s.seed = decodeSeed(state.Seed)
 	s.arrivalCount, s.cut, s.timeMarks = state.ArrivalCount, cut.Decode(state.Cut), decodeTimeMarks(state.TimeMarks)
 	for index, stored := range state.Origins {
 		if err := s.restoreOrigin(&s.origins[index], stored); err != nil {

@@ -32,7 +32,8 @@ type peerLookups struct {
 	// itemCount numbers the answers' items, whose links are unknown, above all real links.
 	itemCount uint64
 	// isDisabled is set during RunWithoutPeers.
-	isDisabled bool
+	isDisabled  bool
+	annotations seededAnnotations
 }
 
 type peerLookupID struct {
@@ -45,6 +46,7 @@ const maxPeerAnswers = 8192
 // SetPeerFinder is called with nil when a leader's term ends.
 func (x *Index) SetPeerFinder(finder PeerFinder) {
 	x.peerLookups = peerLookups{findAtPeer: finder, pending: map[peerLookupID]*archive.Miss{}, unanswered: map[peerLookupID]bool{}}
+	x.peerLookups.annotations.pending = map[string]*archive.Miss{}
 }
 
 // RunWithoutPeers calls read, whose lookups ask no other region. The postings that they find have their real Arrival.Previous.

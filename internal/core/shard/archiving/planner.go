@@ -59,7 +59,7 @@ type reportedUpload struct {
 // NewPlanner returns the Planner of a leader that has applied all entries of earlier terms.
 func NewPlanner(environment Environment, messages *outbox.Outbox, state *ledger.Ledger, proposer *proposal.Proposer, links *link.Table) *Planner {
 	peers := &Peers{turn: environment, links: links}
-	if environment.Lifecycles.CountMembers() > 1 {
+	if len(environment.OtherMembers) > 0 {
 		state.Index.SetPeerFinder(peers.FindPostings)
 	}
 	return &Planner{

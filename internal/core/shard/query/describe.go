@@ -102,10 +102,8 @@ func (r *Reader) describeAccount(state *wire.AccountState, accountID string, acc
 		state.Freezes, err = r.describeFreezes(accountID)
 	}
 	if account.IsAnnotated && err == nil {
-		var opening postings.Record
 		key, _ := r.ledger.Accounts.FindAccount([]byte(accountID))
-		_, err = r.ledger.Index.FindPayment([]byte(accountID), key.GetOwner(), nil, &opening)
-		state.Annotation = opening.Annotation
+		state.Annotation, err = r.ledger.Index.FindAnnotation(accountID, key.GetOwner())
 	}
 	return err
 }

@@ -52,16 +52,21 @@ func (r *Reader) ReplyWithStream(operation *call.Operation, endOffset uint64) er
 
 // ReplyWithPostings answers FIND_POSTINGS. With an error it does not answer.
 func (r *Reader) ReplyWithPostings(operation *call.Operation) error {
-	if !r.ledger.Index.CanFindPostings(operation.KeyQuery) {
+	find, isAnnotationQuery := r.ledger.Index.FindPostings, operation.KeyQuery.GetAnnotatedAccountId() != ""
+	if isAnnotationQuery {
+		find = r.ledger.Index.AnswerAnnotationQuery
+	} else if !r.ledger.Index.CanFindPostings(operation.KeyQuery) {
 		r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "shard %d lacks some postings of the period", r.shard)
 		return nil
 	}
 	var postings []*wire.FoundPosting
 	err := r.runAttempt(operation, func() (err error) {
-		postings, err = r.ledger.Index.FindPostings(operation.KeyQuery)
+		postings, err = find(operation.KeyQuery)
 		return err
 	})
-	if err == nil {
+	if err == nil && isAnnotationQuery && len(postings) == 0 {
+		r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "shard %d lacks the opening", r.shard)
+	} else if err == nil {
 		r.reply(operation, &wire.Response{FoundPostings: postings})
 	}
 	return err

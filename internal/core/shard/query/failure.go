@@ -1,8 +1,10 @@
 package query
 
 import (
+	"errors"
 	"fmt"
 
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -22,15 +24,22 @@ func (r *Reader) HandleError(operation *call.Operation, err error, repeat func(o
 	if err == nil {
 		return false
 	}
-	r.AwaitArchive(err, func(err error) {
+	finish := func(err error) {
 		switch {
 		case operation.IsExpired(r.turn.Now):
+		case errors.Is(err, lookup.ErrOpeningMissing):
+			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "shard %d of this added region is still fetching the account's opening, and no other region answers", r.shard)
 		case err != nil:
 			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the request needs archived history of shard %d, which cannot be read now", r.shard)
 		default:
 			repeat(operation)
 		}
-	})
+	}
+	if errors.Is(err, lookup.ErrOpeningMissing) {
+		finish(err)
+		return true
+	}
+	r.AwaitArchive(err, finish)
 	r.turn.RecordFailure(archive.IgnoreMiss(err))
 	return true
 }

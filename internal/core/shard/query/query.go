@@ -242,7 +242,7 @@ func checkHistory(environment Environment, state *ledger.Ledger) *wire.Response 
 		return nil
 	}
 	environment.Counters["history_reads_deferred"]++
-	return wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("the history from region %s is being backfilled after a partition, with %d bytes left on shard %d",
+	return wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("the history from region %s is being backfilled after a partition or the addition of this region, with %d bytes left on shard %d",
 		environment.Cluster.Regions[origin].Name, state.History.GetMissingHistory(origin).Size, state.GetShard()))
 }
 

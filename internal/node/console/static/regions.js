@@ -5,14 +5,15 @@ import {listNodes, listRegions} from './samples.js';
 
 /** @typedef {import('./samples.js').ClusterReport} ClusterReport */
 /** @typedef {import('./samples.js').Replica & {node: string}} PlacedReplica */
-/** @typedef {'Ready' | 'Preparing a split' | 'Splitting' | 'Draining' | 'Retiring' | 'Slow node' | 'Degraded' | 'Closed after a restore' | 'No leader' | 'No majority' | 'No answer'} RegionState */
+/** @typedef {'Ready' | 'Preparing a split' | 'Splitting' | 'Joining' | 'Draining' | 'Retiring' | 'Slow node' | 'Degraded' | 'Closed after a restore' | 'No leader' | 'No majority' | 'No answer'} RegionState */
 
 export const replicaCount = 3;
 /** @type {Record<RegionState, 'good' | 'warning' | 'bad'>} */
 export const stateSeverities = {
-  'Ready': 'good', 'Preparing a split': 'good', 'Splitting': 'warning', 'Draining': 'warning', 'Retiring': 'warning',
+  'Ready': 'good', 'Preparing a split': 'good', 'Splitting': 'warning', 'Joining': 'warning', 'Draining': 'warning', 'Retiring': 'warning',
   'Slow node': 'warning', 'Degraded': 'warning', 'Closed after a restore': 'bad', 'No leader': 'bad', 'No majority': 'bad', 'No answer': 'bad',
 };
+const joiningStates = ['preparing', 'joining', 'member'];
 const nonVotingRoles = ['learner', 'recovering'];
 /** An idle region's lag reaches 1 s, and connected regions converge within 5 s. */
 const maxLagSeconds = 5;
@@ -64,6 +65,7 @@ export const isClosed = (report, region) => listNodes(report, region).some((node
  */
 export function getRegionState(report, region) {
   const [nodes, readyCount] = [listNodes(report, region), countReadyNodes(report, region)];
+  if (report.nodes.some((node) => joiningStates.includes(node.report?.status.region_states?.[region] ?? ''))) return 'Joining';
   if (readyCount > 0 && isClosed(report, region)) return 'Closed after a restore';
   if (readyCount > 0 && readyCount < nodes.length) return 'Degraded';
   const lifecycleStates = nodes.map((node) => node.report?.status.region_states?.[region]);

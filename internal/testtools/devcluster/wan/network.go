@@ -25,14 +25,26 @@ type Network struct {
 
 // NewNetwork returns a network with no faults and no proxies.
 func NewNetwork(layout *topology.Topology) *Network {
-	network := &Network{links: make([][]*link, len(layout.Regions))}
+	network := new(Network)
 	network.ctx, network.cancel = context.WithCancel(context.Background())
-	for from := range layout.Regions {
-		for to := range layout.Regions {
-			network.links[from] = append(network.links[from], newLink(layout.GetLink(from, to)))
-		}
+	for region := range layout.Regions {
+		network.setLinks(layout, region)
 	}
 	return network
+}
+
+// SetLastRegion adds or replaces the links of the last region of layout. Existing proxies keep their links.
+func (n *Network) SetLastRegion(layout *topology.Topology) { n.setLinks(layout, len(layout.Regions)-1) }
+
+// setLinks makes region the last one.
+func (n *Network) setLinks(layout *topology.Topology, region int) {
+	n.links = append(n.links[:region], nil)
+	for other := range region {
+		n.links[other] = append(n.links[other][:region], newLink(layout.GetLink(other, region)))
+	}
+	for other := range n.links {
+		n.links[region] = append(n.links[region], newLink(layout.GetLink(region, other)))
+	}
 }
 
 // AddProxy returns the address that region from must dial to reach target, an address in region to.

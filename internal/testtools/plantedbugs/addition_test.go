@@ -1,0 +1,33 @@
+package plantedbugs
+
+func init() {
+	const additionAlone, additionInPartitions = "add_region", "add_region,partition,slow_link"
+	plantedBugs = append(plantedBugs,
+		plantedBug{"apply_posting_that_seed_page_includes", additionAlone, []substitution{
+			{"core/ledger/history/seed.go", "s.seed.includesPosting(s.loadedSeed.positions[number], record)", "false"},
+		}},
+		plantedBug{"count_posting_that_seed_header_includes", additionAlone, []substitution{
+			{"core/ledger/history/backfill.go", "isNetted || s.IsBeforeSeed(record)", "isNetted"},
+		}},
+		plantedBug{"seeded_backfill_skips_openings_and_holds", additionAlone, []substitution{
+			{"core/ledger/history/backfill.go", "record.IsSummable() || isSeeded", "record.IsSummable() || isSeeded && false"},
+		}},
+		plantedBug{"grant_to_uncommitted_region", additionInPartitions, []substitution{
+			{"core/ledger/retirement.go", "(state.IsOpen() || ", "(state.IsOpen() || state.IsBeforeOpening() || "},
+		}},
+	)
+	linkBugs["TestAddedRegionAnswersRightlyWithoutTheEarlierHistory"] = []plantedBug{
+		{"durable_in_region_without_stream_start", "", []substitution{
+			{"core/ledger/history/coverage.go", "if s.LacksSeededHistory(origin) {", "if false {"},
+		}},
+		{"refuse_unfreeze_without_seeded_history", "", []substitution{
+			{"core/ledger/freeze.go", "result = Result{Outcome: HistoryMissing}", ""},
+		}},
+	}
+	linkBugs["TestAddedRegionOpensOnlyOnceEveryMemberHasAcknowledgedIt"] = []plantedBug{
+		{"open_without_every_member", "", []substitution{
+			{"core/shard/addition.go", `cause != "" {`, `cause != "" && state != config.RegionMember {`},
+			{"operator/admin/addition.go", "if region != added && !cluster", "if region != added && state == config.RegionMember || region != added && !cluster"},
+		}},
+	}
+}
