@@ -2,6 +2,8 @@
 
 package rawio
 
+import "woodhaven.example/escrowdb/internal/base/experiment"
+
 import (
 	"errors"
 	"os"
@@ -91,7 +93,7 @@ func PollClients() {
 	if p := sleepingPoller.Load(); p != nil {
 		eventCount := p.deliverEvents()
 		if eventCount < maxEventsPerTurn {
-			p.nextTurn.Reset(turnInterval)
+			p.nextTurn.Reset(experiment.GetDuration("poll", turnInterval))
 		}
 		if eventCount > 0 {
 			runtime.Gosched()
@@ -108,7 +110,7 @@ func (p *turnPoller) runTurns() {
 		}
 		if isLoaded && eventCount < maxEventsPerTurn {
 			runtime.Gosched()
-			if remaining := turnInterval - time.Since(turnStart); remaining > 0 {
+			if remaining := experiment.GetDuration("poll", turnInterval) - time.Since(turnStart); remaining > 0 {
 				p.nextTurn.Reset(remaining)
 				sleepingPoller.Store(p)
 				<-p.nextTurn.C

@@ -1,5 +1,7 @@
 package pace
 
+import "woodhaven.example/escrowdb/internal/base/experiment"
+
 import (
 	"time"
 
@@ -33,5 +35,5 @@ func (p *Pacer) GetResponseDelay(request *wire.Request) time.Duration {
 	if !p.state.IsGateway {
 		return 0
 	}
-	return 2 * timing.GetGatewayReadInterval(p.getBatchInterval())
+	return experiment.GetDuration("rd", 2*timing.GetGatewayReadInterval(p.getBatchInterval()))
 }
