@@ -2,8 +2,6 @@
 
 package rawio
 
-import "woodhaven.example/escrowdb/internal/base/experiment"
-
 import (
 	"errors"
 	"os"
@@ -93,7 +91,7 @@ func PollClients() {
 	if p := sleepingPoller.Load(); p != nil {
 		eventCount := p.deliverEvents()
 		if eventCount < maxEventsPerTurn {
-			p.nextTurn.Reset(experiment.GetDuration("poll", turnInterval))
+			p.nextTurn.Reset(turnInterval)
 		}
 		if eventCount > 0 {
 			runtime.Gosched()
@@ -110,7 +108,7 @@ func (p *turnPoller) runTurns() {
 		}
 		if isLoaded && eventCount < maxEventsPerTurn {
 			runtime.Gosched()
-			if remaining := experiment.GetDuration("poll", turnInterval) - time.Since(turnStart); remaining > 0 {
+			if remaining := turnInterval - time.Since(turnStart); remaining > 0 {
 				p.nextTurn.Reset(remaining)
 				sleepingPoller.Store(p)
 				<-p.nextTurn.C

@@ -1,7 +1,5 @@
 package outbox
 
-import "woodhaven.example/escrowdb/internal/base/experiment"
-
 import (
 	"slices"
 	"time"
@@ -63,7 +61,6 @@ func (o *Outbox) updateBatchInterval() {
 	o.busyGateways = slices.DeleteFunc(o.busyGateways, func(link *gatewayLink) bool { return link.busyUntil <= o.turn.Now })
 	if o.turn.BatchInterval = 0; len(o.busyGateways) > 0 {
 		o.turn.BatchInterval = min(o.turn.Tuning.RoundInterval+time.Duration(len(o.busyGateways))*o.turn.Tuning.SpacingPerPeer, maxBatchInterval)
-		o.turn.BatchInterval = experiment.GetDuration("iv", o.turn.BatchInterval)
 	}
 }
 

@@ -1,7 +1,5 @@
 package pace
 
-import "woodhaven.example/escrowdb/internal/base/experiment"
-
 import (
 	"time"
 
@@ -35,5 +33,5 @@ func (p *Pacer) GetResponseDelay(request *wire.Request) time.Duration {
 	if !p.state.IsGateway {
 		return 0
 	}
-	return experiment.GetDuration("rd", 2*timing.GetGatewayReadInterval(p.getBatchInterval()))
+	return 2 * timing.GetGatewayReadInterval(p.getBatchInterval())
 }

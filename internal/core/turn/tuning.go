@@ -1,7 +1,5 @@
 package turn
 
-import "woodhaven.example/escrowdb/internal/base/experiment"
-
 import (
 	"cmp"
 	"time"
@@ -140,5 +138,5 @@ func (p *Pacing) GetRoundInterval() time.Duration {
 	}
 	// Near saturation, a queue would delay the payments more than a longer round does.
 	load = min(load+p.Saturation*p.Saturation, maxRoundLoad)
-	return experiment.GetDuration("round", p.Tuning.RoundInterval+time.Duration(load*float64(p.Tuning.LoadedRoundInterval-p.Tuning.RoundInterval)))
+	return p.Tuning.RoundInterval + time.Duration(load*float64(p.Tuning.LoadedRoundInterval-p.Tuning.RoundInterval))
 }

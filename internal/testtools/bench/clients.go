@@ -120,9 +120,6 @@ func (r *run) startFleet(ctx context.Context) error {
 	r.fleet, r.readinessPollers = make(fleet, len(r.regions)), map[string]*readinessPoller{}
 	for region, name := range r.regions {
 		first, end := getClientRange(r.part, name, max(r.ClientCount, 1))
-		if name == "eu" && len(gatewayRanking) > 0 {
-			end = first + 1
-		}
 		for index := first; index < end; index++ {
 			member, err := r.newLoadClient(ctx, region, index, end-first == 1)
 			if err != nil {
@@ -144,7 +141,7 @@ func (r *run) startFleet(ctx context.Context) error {
 
 func (r *run) newLoadClient(ctx context.Context, region, index int, isOnlyClient bool) (loadClient, error) {
 	switch {
-	case r.Interface != InterfaceSDK && (len(gatewayRanking) == 0 || r.Part.Region != "eu" && r.regions[region] != "eu"):
+	case r.Interface != InterfaceSDK:
 		return r.newUnaryClient(r.regions[region], index)
 	case isOnlyClient && !r.ColdStart: // A second client would count toward the nodes' pace.
 		return newSharedSDKClient(ctx, r.cluster.clients[region]), nil

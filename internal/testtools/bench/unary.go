@@ -23,10 +23,8 @@ const nodeAvoidanceTime = time.Second
 
 // unaryClient sends each operation as its own request, to the node of its subset that has the fewest of its requests in flight.
 type unaryClient struct {
-	clock     clock
-	index     int
-	isVariant bool
-	nodes     []*unaryNode
+	clock clock
+	nodes []*unaryNode
 	// warmPoolSize is the number of concurrent probes per node.
 	warmPoolSize int
 }
@@ -76,15 +74,7 @@ func (r *run) newUnaryClient(region string, clientIndex int) (*unaryClient, erro
 	}
 	nodes := listEntryNodes(r.Endpoints.Regions[region])
 	subset := selectSubset(clientIndex, len(nodes), cmp.Or(r.NodesPerClient, DefaultNodesPerClient))
-	isVariant := len(gatewayRanking) > 0 && nodes[0].Gateway
-	if isVariant {
-		rankGateways(nodes)
-		subset = nil
-		for index := range nodes {
-			subset = append(subset, index)
-		}
-	}
-	created := &unaryClient{index: clientIndex, isVariant: isVariant, clock: r.clock, warmPoolSize: r.computeWarmPoolSize(len(subset))}
+	created := &unaryClient{clock: r.clock, warmPoolSize: r.computeWarmPoolSize(len(subset))}
 	for _, index := range subset {
 		connection, err := dial(nodes[index], r.Endpoints.Token, tlsConfig.Clone())
 		if err != nil {
@@ -145,21 +135,13 @@ func (c *unaryClient) chooseNode() (chosen *unaryNode) {
 
 func (c *unaryClient) sendOperations(operations []*pb.Operation, consistencyToken string, done func(int, *pb.Result)) {
 	for index, operation := range operations {
-		node, start, shard, gateway := c.nodes[0], time.Now(), getOperationShard(operation), 0
-		if c.isVariant {
-			gateway = c.chooseVariantNode(shard)
-			node = c.nodes[gateway]
-		} else {
-			node = c.chooseNode()
-		}
+		node := c.chooseNode()
 		node.inFlightCount.Add(1)
 		node.connection.startOperation(operation, cmp.Or(consistencyToken, operation.GetConsistencyToken()), func(result *pb.Result) {
 			if operation.GetGetAccount() == nil && checker.ParseResult(result) == checker.Unknown {
 				node.avoidUntil.Store(int64(c.clock.Now() + nodeAvoidanceTime))
 			}
-			if node.inFlightCount.Add(-1); c.isVariant {
-				logRequest(start, gateway, shard, result)
-			}
+			node.inFlightCount.Add(-1)
 			done(index, result)
 		})
 	}
