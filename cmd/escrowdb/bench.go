@@ -123,6 +123,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&options.HTTPVersion, "http", "", "with json: the HTTP version, 1.1 or 2 (default 1.1)")
 	flags.IntVar(&options.PoolSize, "pool-size", 0, "with json over HTTP/1.1: limit on a client's connections to one node (default: unbounded)")
 	flags.BoolVar(&options.ColdStart, "cold-start", false, "connect each client at its first request, instead of before the load")
+	flags.BoolVar(&options.IgnoreRoutes, "ignore-routes", false, "with grpc or json: choose gateways regardless of the account, as a load balancer does")
 	flags.BoolVar(&options.IgnoreHealth, "ignore-health", false, "with grpc or json: make no health checks, and so also use a withdrawn gateway")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of this generator to the file")
 	flags.BoolVar(&options.Exclusive, "exclusive", false, "the cluster is empty and has no other client: require exact audit counts")

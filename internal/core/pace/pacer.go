@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/core/balancing"
 )
 
 const (
@@ -90,6 +91,9 @@ func (a *Advice) GetStallPercent() uint32 {
 // The interval follows the node's utilization, so clients wait only while that saves CPU time which the node lacks. The control is
 // proportional: a loaded node stays more utilized than its peers, by which clients choose among gateways.
 type Pacer struct {
+	// Routes advises all clients, also those without a stream.
+	Routes balancing.Advisor
+
 	mutex        sync.Mutex
 	state        NodeState
 	streamCount  int

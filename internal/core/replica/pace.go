@@ -34,6 +34,7 @@ func (h *Host) updatePace() {
 		state.StallShare = h.groupNode.meter.GetRecentStallShare()
 	}
 	h.options.Pacer.SetNodeState(state)
+	h.options.Pacer.Routes.SetWeights(h.Cluster.Regions[h.Region].Nodes, h.withdrawal.weights, h.ShardCount)
 }
 
 func (h *Host) countShardReplicas() (count int) {

@@ -2,19 +2,25 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/balancing"
 	"woodhaven.example/escrowdb/internal/core/withdrawal"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// withdrawalState is a node's part in the withdrawal of slow gateways.
+// withdrawalState is a node's part in the weights of the gateways, and in the withdrawal of slow ones.
 type withdrawalState struct {
 	// gateway is nil unless the node is one.
 	gateway *withdrawal.Gateway
-	// planner is that of plannerTerm, in which this node led the coordinator.
-	planner     *withdrawal.Planner
-	plannerTerm uint64
+	cost    balancing.CostMeter
+	// weights is the last Envelope.gateway_weights.
+	weights []uint32
+	// The planners are those of plannerTerm, in which this node led the coordinator.
+	planner       *withdrawal.Planner
+	weightPlanner *balancing.Planner
+	plannerTerm   uint64
 }
 
 // reportGatewayLoad runs on a gateway at the end of each period of its lateness.Meter.
@@ -29,8 +35,10 @@ func (h *Host) reportGatewayLoad() {
 	if h.options.GetStolenShare != nil {
 		sample.StolenShare = h.options.GetStolenShare()
 	}
+	h.withdrawal.cost.ObservePeriod(max(0, min(sample.Utilization, 1)-sample.StolenShare), max(sample.StolenShare, sample.StallShare))
 	// The report joins the next batch, if the coordinator's leader also leads a shard.
 	if report := h.withdrawal.gateway.ObservePeriod(h.Now, sample); report != nil && !h.isDraining() && h.HasLeader(h.GetCoordinatorGroup()) {
+		report.Cost = float32(h.withdrawal.cost.GetCost())
 		h.outbox.GetLeaderEnvelope(h.GetCoordinatorGroup()).GatewayReport = report
 	}
 }
@@ -45,6 +53,9 @@ func (h *Host) exchangeWithdrawals(from config.NodeID, envelope *wire.Envelope) 
 			h.Logger.Warn("this gateway is withdrawn", "cause", h.describeWithdrawal())
 		}
 	}
+	if len(envelope.GatewayWeights) > 0 {
+		state.weights = slices.Clone(envelope.GatewayWeights)
+	}
 	if envelope.GatewayReport == nil {
 		return
 	}
@@ -54,6 +65,10 @@ func (h *Host) exchangeWithdrawals(from config.NodeID, envelope *wire.Envelope) 
 	}
 	if state.plannerTerm != group.GetTerm() {
 		state.planner, state.plannerTerm = withdrawal.NewPlanner(h.Tuning.LatenessPeriod, h.Now), group.GetTerm()
+		state.weightPlanner = balancing.NewPlanner(withdrawal.GetReportTimeout(h.Tuning.LatenessPeriod), h.Now)
+	}
+	if weights := state.weightPlanner.ReceiveCost(h.Now, from, float64(envelope.GatewayReport.Cost)); weights != nil {
+		h.outbox.GetReadEnvelope(from).GatewayWeights = weights
 	}
 	if lease := state.planner.ReceiveReport(h.Now, from, envelope.GatewayReport); lease != nil {
 		group.ConfirmQuorum(func() { h.outbox.GetEnvelope(from, false).WithdrawalLease = lease })

@@ -1,7 +1,7 @@
 // Package withdrawal takes a region's slowest gateways out of their clients' load balancing. A withdrawn gateway fails its health
 // checks, and still serves every request. journal/slow-gateways.md has the reasons for the values.
 //
-// Each gateway with clients reports to the leader of the coordinator, whose Planner answers the reports of a few with a lease.
+// Each gateway reports to the leader of the coordinator, whose Planner answers the reports of a few with a lease.
 // A lease runs from the time at which its report was sent, and the leader confirms its quorum before it answers. So the leases
 // of all earlier leaders have expired one lease duration after an election, and a gateway that hears nothing is ready.
 package withdrawal
@@ -20,6 +20,9 @@ const (
 	// The work share is a mean over fewer periods, so that an overload soon ends the withdrawals.
 	workPeriodCount = 8
 )
+
+// GetReportTimeout returns the silence after which a gateway counts as lost.
+func GetReportTimeout(period time.Duration) time.Duration { return reportTimeoutPeriodCount * period }
 
 // Sample describes a gateway's machine in one period.
 type Sample struct {
@@ -49,13 +52,14 @@ func NewGateway(period time.Duration, nonce uint64) *Gateway {
 	return &Gateway{period: period, nonce: nonce}
 }
 
-// ObservePeriod returns the report that is due, or nil. A gateway with neither requests nor a lease reports nothing.
+// ObservePeriod returns the report that is due, or nil.
 func (g *Gateway) ObservePeriod(now time.Duration, sample Sample) *wire.GatewayReport {
 	copy(g.window[:], g.window[1:])
 	g.window[windowPeriodCount-1] = sample
-	if now < g.nextReportTime || sample.RequestCount == g.reportedRequestCount && now >= g.leaseEnd {
+	if now < g.nextReportTime {
 		return nil
 	}
+	isIdle := sample.RequestCount == g.reportedRequestCount && now >= g.leaseEnd
 	g.nextReportTime, g.reportedRequestCount = now+reportPeriodCount*g.period, sample.RequestCount
 	stolenShare, stolenCount, workShare := 0.0, 0, 0.0
 	for index, past := range g.window {
@@ -70,7 +74,7 @@ func (g *Gateway) ObservePeriod(now time.Duration, sample Sample) *wire.GatewayR
 		stolenShare = 0
 	}
 	return &wire.GatewayReport{
-		Nonce: g.nonce, SendTime: int64(now), LostShare: float32(max(stolenShare, sample.StallShare)), WorkShare: float32(workShare),
+		Nonce: g.nonce, SendTime: int64(now), LostShare: float32(max(stolenShare, sample.StallShare)), WorkShare: float32(workShare), IsIdle: isIdle,
 	}
 }
 

@@ -50,6 +50,9 @@ func NewPlanner(period, now time.Duration) *Planner {
 
 // ReceiveReport returns the lease for node, or nil. The caller must confirm its quorum before it sends the lease.
 func (p *Planner) ReceiveReport(now time.Duration, node config.NodeID, report *wire.GatewayReport) *wire.WithdrawalLease {
+	if report.IsIdle { // Clients may not know such a gateway, so it is no spare capacity.
+		return nil
+	}
 	index := slices.IndexFunc(p.gateways, func(state *gatewayState) bool { return state.node == node })
 	if index < 0 {
 		index, p.gateways = len(p.gateways), append(p.gateways, &gatewayState{node: node})
@@ -73,7 +76,7 @@ func (p *Planner) selectGateways(now time.Duration) {
 	// A gateway occupies a slot while it is selected, and until its lease has expired.
 	occupiedCount, work, capacity := 0, 0.0, 0.0
 	for _, state := range p.gateways {
-		isReporting := now-state.receiveTime < reportTimeoutPeriodCount*p.period
+		isReporting := now-state.receiveTime < GetReportTimeout(p.period)
 		if state.isSelected = state.isSelected && isReporting && now < state.backoffEnd; state.isSelected || now < state.leaseEnd {
 			occupiedCount++
 		}

@@ -137,9 +137,7 @@ func (c *call) finishInline(response *wire.Response, err error) {
 	if err = c.service.finishCall(c, c.submitted[0], response, err, c.receiveTime); err != nil {
 		c.protocol.sendResponse(nil, err)
 	} else {
-		if c.service.pacer != nil {
-			c.maxResponseDelay = c.service.pacer.GetResponseDelay(c.submitted[0])
-		}
+		c.maxResponseDelay = c.service.pacer.GetResponseDelay(c.submitted[0])
 		c.protocol.sendResponse(c.render(response), nil)
 	}
 }

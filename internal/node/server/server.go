@@ -6,6 +6,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -83,7 +84,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 		startTime: time.Now(),
 		metrics:   newRequestMetrics(),
 		logger:    o.Logger,
-		pacer:     o.Pacer,
+		pacer:     cmp.Or(o.Pacer, new(pace.Pacer)),
 	}
 	service.slowRequests.logger = o.Logger
 	service.metrics.stalls = o.Stalls

@@ -77,10 +77,8 @@ func (s *service) Execute(stream pb.Ledger_ExecuteServer) error {
 	e := &executeStream{service: s, stream: stream}
 	e.senderReady.L, e.receiverReady.L = &e.mutex, &e.mutex
 	e.advice.Store(new(pace.Advice))
-	if s.pacer != nil {
-		s.pacer.AddStreams(1)
-		defer s.pacer.AddStreams(-1)
-	}
+	s.pacer.AddStreams(1)
+	defer s.pacer.AddStreams(-1)
 	defer context.AfterFunc(s.stopping, func() {
 		e.closeInput(status.Error(codes.Unavailable, "the node is stopping; retry on another node with the same ID"))
 	})()
@@ -124,13 +122,11 @@ func (e *executeStream) receiveBatches() error {
 		if err := e.reserveCapacity(len(message.batch.Operations)); err != nil {
 			return err
 		}
-		advice := new(pace.Advice)
-		if e.service.pacer != nil {
-			if *advice = e.service.pacer.ObserveBatch(&activity, len(message.batch.Operations), startTime); !options.acceptsPace {
-				advice.BatchInterval = 0
-			}
-			e.advice.Store(advice)
+		advice := new(e.service.pacer.ObserveBatch(&activity, len(message.batch.Operations), startTime))
+		if !options.acceptsPace {
+			advice.BatchInterval = 0
 		}
+		e.advice.Store(advice)
 		if len(message.batch.Operations) == 0 {
 			e.scheduleProbeAnswer()
 			continue

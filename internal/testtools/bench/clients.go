@@ -49,6 +49,8 @@ type ClientOptions struct {
 	ColdStart bool
 	// IgnoreHealth makes gRPC and JSON clients also use the nodes that fail their health checks.
 	IgnoreHealth bool
+	// IgnoreRoutes makes gRPC and JSON clients use only their NodesPerClient nodes, as behind a load balancer.
+	IgnoreRoutes bool
 }
 
 func (o *ClientOptions) validate(api Interface) error {
@@ -61,6 +63,8 @@ func (o *ClientOptions) validate(api Interface) error {
 		return errors.New("nodes-per-client is set with interface sdk, but applies only to grpc and json")
 	case o.IgnoreHealth && api == InterfaceSDK:
 		return errors.New("ignore-health is set with interface sdk, but applies only to grpc and json")
+	case o.IgnoreRoutes && api == InterfaceSDK:
+		return errors.New("ignore-routes is set with interface sdk, but applies only to grpc and json")
 	case !slices.Contains([]string{"", HTTP1, HTTP2}, o.HTTPVersion):
 		return fmt.Errorf("http is %q, expected %s or %s", o.HTTPVersion, HTTP1, HTTP2)
 	case o.HTTPVersion != "" && api != InterfaceJSON:

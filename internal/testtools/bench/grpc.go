@@ -67,6 +67,22 @@ func selectMethod(operation *pb.Operation) (path string, message requestMessage)
 
 func (grpcCodec) encodeRequest(fields []hpack.HeaderField, operation *pb.Operation) ([]hpack.HeaderField, []byte, error) {
 	path, message := selectMethod(operation)
+	return encodeGRPCRequest(fields, path, message)
+}
+
+func (grpcCodec) encodeRoutesRequest(fields []hpack.HeaderField, clientID uint64) ([]hpack.HeaderField, []byte, error) {
+	return encodeGRPCRequest(fields, pb.Ledger_GetRoutes_FullMethodName, &pb.GetRoutesRequest{ClientId: clientID})
+}
+
+func (grpcCodec) decodeRoutes(body []byte) (*pb.Routes, error) {
+	if len(body) < grpcPrefixSize {
+		return nil, errors.New("GetRoutes has returned no message")
+	}
+	routes := new(pb.Routes)
+	return routes, routes.UnmarshalVT(body[grpcPrefixSize:])
+}
+
+func encodeGRPCRequest(fields []hpack.HeaderField, path string, message requestMessage) ([]hpack.HeaderField, []byte, error) {
 	body := make([]byte, grpcPrefixSize+message.SizeVT())
 	binary.BigEndian.PutUint32(body[1:], uint32(len(body)-grpcPrefixSize))
 	_, err := message.MarshalToSizedBufferVT(body[grpcPrefixSize:])

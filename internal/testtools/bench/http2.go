@@ -41,6 +41,9 @@ type http2Codec interface {
 	encodeRequest(fields []hpack.HeaderField, operation *pb.Operation) (allFields []hpack.HeaderField, body []byte, err error)
 	// decodeResponse takes the response's header fields and trailers.
 	decodeResponse(fields []hpack.HeaderField, body []byte, isRead bool) *pb.Result
+	// These are the same for GetRoutes.
+	encodeRoutesRequest(fields []hpack.HeaderField, clientID uint64) (allFields []hpack.HeaderField, body []byte, err error)
+	decodeRoutes(body []byte) (*pb.Routes, error)
 }
 
 // http2Connection sends the requests of one client to one node, and dials again after its socket has closed. Without TLS
@@ -71,7 +74,9 @@ type http2Connection struct {
 
 // http2Call is one request and its response.
 type http2Call struct {
+	// operation is nil in a call of GetRoutes for clientID. Its done gets nil once body is complete.
 	operation        *pb.Operation
+	clientID         uint64
 	consistencyToken string
 	done             func(*pb.Result)
 	timer            *time.Timer
@@ -128,11 +133,25 @@ func newHTTP2Connection(address string, tlsConfig *tls.Config, codec http2Codec,
 }
 
 func (c *http2Connection) startOperation(operation *pb.Operation, consistencyToken string, done func(*pb.Result)) {
-	call := &http2Call{operation: operation, consistencyToken: consistencyToken, done: done, startTime: time.Now()}
+	c.startCall(&http2Call{operation: operation, consistencyToken: consistencyToken, done: done})
+}
+
+func (c *http2Connection) fetchRoutes(clientID uint64) (*pb.Routes, error) {
+	failures := make(chan *pb.Result, 1)
+	call := &http2Call{clientID: clientID, done: func(failure *pb.Result) { failures <- failure }}
+	c.startCall(call)
+	if failure := <-failures; failure != nil {
+		return nil, errors.New(failure.GetError().GetMessage())
+	}
+	return c.codec.decodeRoutes(call.body)
+}
+
+func (c *http2Connection) startCall(call *http2Call) {
+	call.startTime = time.Now()
 	// The node ends the stream at its own timeout, so the client need not reset it.
 	call.timer = time.AfterFunc(attemptTimeout+responseGrace, func() {
 		if !call.isFinished.Swap(true) {
-			done(newErrorResult(codes.DeadlineExceeded, context.DeadlineExceeded))
+			call.done(newErrorResult(codes.DeadlineExceeded, context.DeadlineExceeded))
 		}
 	})
 	c.mutex.Lock()
@@ -244,8 +263,15 @@ func (s *http2Session) takeOutput(buffer []byte) []byte {
 	return nil
 }
 
+func (s *http2Session) encodeCall(call *http2Call) ([]hpack.HeaderField, []byte, error) {
+	if call.operation == nil {
+		return s.codec.encodeRoutesRequest(s.fieldBuffer[:0], call.clientID)
+	}
+	return s.codec.encodeRequest(s.fieldBuffer[:0], call.operation)
+}
+
 func (s *http2Session) writeRequestLocked(call *http2Call) {
-	fields, body, err := s.codec.encodeRequest(s.fieldBuffer[:0], call.operation)
+	fields, body, err := s.encodeCall(call)
 	if err == nil && len(body) > maxRequestBodySize {
 		err = fmt.Errorf("request body has %d bytes, the limit is %d", len(body), maxRequestBodySize)
 	}
@@ -383,6 +409,8 @@ func (s *http2Session) receiveResponsePart(streamID uint32, fields []hpack.Heade
 	call.fields, call.body = append(call.fields, fields...), append(call.body, data...)
 	if len(call.body) > maxResponseSize {
 		call.finishCall(newErrorResult(codes.Internal, fmt.Errorf("response exceeds %d bytes", maxResponseSize)))
+	} else if hasEnded && call.operation == nil {
+		call.finishCall(nil)
 	} else if hasEnded {
 		result := s.codec.decodeResponse(call.fields, call.body, call.operation.GetGetAccount() != nil)
 		call.finishCall(addTiming(result, findHeaderValue(call.fields, servertiming.Header), call.sendDelay))

@@ -177,6 +177,23 @@ func (jsonCodec) decodeResponse(fields []hpack.HeaderField, body []byte, isRead 
 	return parseJSONResponse(statusCode, body, isRead)
 }
 
+func (c jsonCodec) encodeRoutesRequest(fields []hpack.HeaderField, clientID uint64) ([]hpack.HeaderField, []byte, error) {
+	return append(fields, hpack.HeaderField{Name: ":path", Value: c.pathPrefix + formatRoutesPath(clientID)}, hpack.HeaderField{Name: ":method", Value: http.MethodGet}), nil, nil
+}
+
+func (jsonCodec) decodeRoutes(body []byte) (*pb.Routes, error) { return parseJSONRoutes(body) }
+
+func (c *jsonConnection) fetchRoutes(clientID uint64) (*pb.Routes, error) {
+	var request fasthttp.Request
+	var response fasthttp.Response
+	request.SetRequestURI(c.apiURL + formatRoutesPath(clientID))
+	request.Header.Set("Authorization", c.authorization)
+	if err := c.client.DoTimeout(&request, &response, attemptTimeout+responseGrace); err != nil {
+		return nil, err
+	}
+	return parseJSONRoutes(response.Body())
+}
+
 // startOperation reuses an idle goroutine, whose stack has already grown.
 func (c *jsonConnection) startOperation(operation *pb.Operation, consistencyToken string, done func(*pb.Result)) {
 	startTime := time.Now()

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -21,10 +22,13 @@ import (
 // that refuses connections would otherwise always have the fewest requests in flight.
 const nodeAvoidanceTime = time.Second
 
-// unaryClient sends each operation as its own request, to the node of its subset that has the fewest of its requests in flight.
+// unaryClient sends each operation as its own request. That goes to the gateway of its route or, failing that, to the node of its subset
+// that has the fewest of its requests in flight.
 type unaryClient struct {
 	clock clock
 	nodes []*unaryNode
+	// follower has no gateways with IgnoreRoutes, or in a region that has none.
+	follower routeFollower
 	// warmPoolSize is the number of concurrent probes per node.
 	warmPoolSize int
 }
@@ -42,6 +46,8 @@ type unaryNode struct {
 type unaryConnection interface {
 	// startOperation does not block. It calls done once, on another goroutine, within attemptTimeout plus responseGrace.
 	startOperation(operation *pb.Operation, consistencyToken string, done func(*pb.Result))
+	// fetchRoutes blocks for at most as long.
+	fetchRoutes(clientID uint64) (*pb.Routes, error)
 	closeConnection()
 }
 
@@ -75,14 +81,24 @@ func (r *run) newUnaryClient(region string, clientIndex int) (*unaryClient, erro
 	nodes := listEntryNodes(r.Endpoints.Regions[region])
 	subset := selectSubset(clientIndex, len(nodes), cmp.Or(r.NodesPerClient, DefaultNodesPerClient))
 	created := &unaryClient{clock: r.clock, warmPoolSize: r.computeWarmPoolSize(len(subset))}
-	for _, index := range subset {
+	created.follower.clientID, created.follower.gateways = rand.Uint64(), map[string]*unaryNode{}
+	for index := range nodes {
+		isInSubset, isRouted := slices.Contains(subset, index), nodes[index].Gateway && !r.IgnoreRoutes
+		if !isInSubset && !isRouted {
+			continue
+		}
 		connection, err := dial(nodes[index], r.Endpoints.Token, tlsConfig.Clone())
 		if err != nil {
 			created.closeConnections()
 			return nil, fmt.Errorf("node %s: %w", nodes[index].Name, err)
 		}
 		node := &unaryNode{connection: connection}
+		if isRouted {
+			created.follower.gateways[nodes[index].Name] = node
+		}
 		switch {
+		case !isInSubset:
+			continue
 		case r.IgnoreHealth:
 		case r.Interface == InterfaceJSON:
 			node.isUnhealthy = r.getReadinessPoller(nodes[index], tlsConfig.Clone()).hasFailed.Load
@@ -91,6 +107,11 @@ func (r *run) newUnaryClient(region string, clientIndex int) (*unaryClient, erro
 			watching.watchesHealth, node.isUnhealthy = true, watching.isUnhealthy
 		}
 		created.nodes = append(created.nodes, node)
+	}
+	if len(created.follower.gateways) > 0 {
+		ctx, cancel := context.WithCancel(context.Background())
+		created.follower.stopFollowing = cancel
+		go created.follower.followRoutes(ctx, created.nodes, rand.N(time.Second))
 	}
 	return created, nil
 }
@@ -105,12 +126,23 @@ func (c *unaryClient) openConnections(probe *pb.Operation) (err error) {
 			err = probeErr
 		}
 	}
+	if len(c.follower.gateways) > 0 {
+		c.follower.refreshRoutes(c.chooseNode())
+	}
 	return err
 }
 
 func (c *unaryClient) closeConnections() {
+	if c.follower.stopFollowing != nil {
+		c.follower.stopFollowing()
+	}
 	for _, node := range c.nodes {
 		node.connection.closeConnection()
+	}
+	for _, gateway := range c.follower.gateways {
+		if !slices.Contains(c.nodes, gateway) {
+			gateway.connection.closeConnection()
+		}
 	}
 }
 
@@ -135,7 +167,10 @@ func (c *unaryClient) chooseNode() (chosen *unaryNode) {
 
 func (c *unaryClient) sendOperations(operations []*pb.Operation, consistencyToken string, done func(int, *pb.Result)) {
 	for index, operation := range operations {
-		node := c.chooseNode()
+		node := c.follower.findGateway(operation)
+		if node == nil || node.avoidUntil.Load() > int64(c.clock.Now()) {
+			node = c.chooseNode()
+		}
 		node.inFlightCount.Add(1)
 		node.connection.startOperation(operation, cmp.Or(consistencyToken, operation.GetConsistencyToken()), func(result *pb.Result) {
 			if operation.GetGetAccount() == nil && checker.ParseResult(result) == checker.Unknown {

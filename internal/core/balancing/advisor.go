@@ -1,0 +1,107 @@
+package balancing
+
+import (
+	"encoding/binary"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+)
+
+const (
+	// A client asks for its routes again after minRefreshInterval, or later if the node would otherwise get more than one such call per refreshSpacing.
+	minRefreshInterval, maxRefreshInterval = time.Second, 10 * time.Second
+	refreshSpacing                         = 25 * time.Millisecond
+)
+
+// Advisor answers GetRoutes. It is safe for concurrent use, and its zero value knows no gateway.
+//
+// The gateways lie side by side on one line, each as long as its weight, and the shards divide that line equally. A client's gateway for
+// a shard is one that overlaps the shard, with a probability in proportion to the overlap. The draw is a weighted rendezvous hash of the
+// client's ID, so all nodes give the same answer, and a change of the weights moves no more clients than it must.
+type Advisor struct {
+	mutex sync.Mutex
+	line  line
+	// lastRefreshTime is the latest time at which a client has been told to ask again.
+	lastRefreshTime time.Duration
+}
+
+// line is immutable. Its unit of length is one shard.
+type line struct {
+	shardCount int
+	segments   []segment
+}
+
+type segment struct {
+	name       string
+	start, end float64
+}
+
+// SetWeights takes the region's nodes, and the result of Planner.ReceiveCost. If that names none of the gateways, they get equal weights.
+func (a *Advisor) SetWeights(nodes []config.Node, weights []uint32, shardCount int) {
+	updated := newLine(nodes, shardCount, func(index int) float64 {
+		if index >= len(weights) {
+			return 0
+		}
+		return float64(weights[index])
+	})
+	if len(updated.segments) == 0 {
+		updated = newLine(nodes, shardCount, func(int) float64 { return 1 })
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.line = updated
+}
+
+func newLine(nodes []config.Node, shardCount int, getWeight func(index int) float64) line {
+	var segments []segment
+	total := 0.0
+	for index := range nodes {
+		if node, weight := &nodes[index], getWeight(index); node.Gateway && node.State == "" && weight > 0 {
+			segments = append(segments, segment{node.Name, total, total + weight})
+			total += weight
+		}
+	}
+	for index := range segments {
+		segments[index].start *= float64(shardCount) / total
+		segments[index].end *= float64(shardCount) / total
+	}
+	return line{shardCount, segments}
+}
+
+// GetRoutes returns the routes of a client at the monotonic time now.
+func (a *Advisor) GetRoutes(clientID uint64, now time.Duration) *pb.Routes {
+	a.mutex.Lock()
+	a.lastRefreshTime = min(max(a.lastRefreshTime+refreshSpacing, now+minRefreshInterval), now+maxRefreshInterval)
+	current, refreshInterval := a.line, a.lastRefreshTime-now
+	a.mutex.Unlock()
+	return &pb.Routes{Gateways: current.selectGateways(clientID), RefreshMs: uint32(refreshInterval.Milliseconds())}
+}
+
+// selectGateways returns a name for each shard, or nil without gateways.
+func (l line) selectGateways(clientID uint64) []string {
+	if len(l.segments) == 0 {
+		return nil
+	}
+	names, bestScores := make([]string, l.shardCount), make([]float64, l.shardCount)
+	for _, gateway := range l.segments {
+		key := computeKey(clientID, gateway.name)
+		for shard := int(gateway.start); shard < l.shardCount && float64(shard) < gateway.end; shard++ {
+			overlap := min(gateway.end, float64(shard+1)) - max(gateway.start, float64(shard))
+			if score := overlap / key; score > bestScores[shard] {
+				names[shard], bestScores[shard] = gateway.name, score
+			}
+		}
+	}
+	return names
+}
+
+// computeKey returns an exponentially distributed number above 0.
+func computeKey(clientID uint64, gatewayName string) float64 {
+	hash := xxhash.Sum64(append(binary.LittleEndian.AppendUint64(make([]byte, 0, 64), clientID), gatewayName...))
+	return -math.Log((float64(hash>>12) + 0.5) / (1 << 52))
+}
