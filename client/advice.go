@@ -10,8 +10,8 @@ import (
 
 // nodeAdvice is what a node has said about itself in its last message.
 type nodeAdvice struct {
-	paceMicroseconds, loadPercent, stallPercent, streamCount atomic.Uint32
-	isNotServing                                             atomic.Bool
+	paceMicroseconds, loadPercent, streamCount atomic.Uint32
+	isNotServing                               atomic.Bool
 	// These belong to the stream's receiver.
 	leaderVersion, settingsDigest uint32
 }
@@ -20,7 +20,6 @@ type nodeAdvice struct {
 func (n *node) adoptAdvice(batch *pb.ResultBatch) {
 	n.paceMicroseconds.Store(batch.GetBatchIntervalUs())
 	n.loadPercent.Store(min(batch.GetLoadPercent(), 100))
-	n.stallPercent.Store(min(batch.GetStallPercent(), 100))
 	n.streamCount.Store(min(batch.GetStreamCount(), maxStreamCount))
 	n.isNotServing.Store(batch.GetNotServing())
 	route := &n.client.route
@@ -40,10 +39,6 @@ func (n *node) adoptAdvice(batch *pb.ResultBatch) {
 
 // maxStreamCount bounds the delays that the client derives from a node's count.
 const maxStreamCount = 2000
-
-func (a *nodeAdvice) GetLoad() int         { return int(a.loadPercent.Load()) }
-func (a *nodeAdvice) GetStallPercent() int { return int(a.stallPercent.Load()) }
-func (a *nodeAdvice) GetStreamCount() int  { return int(a.streamCount.Load()) }
 
 func (a *nodeAdvice) getPace() time.Duration {
 	return min(time.Duration(a.paceMicroseconds.Load())*time.Microsecond, MaxBatchInterval)

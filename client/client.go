@@ -201,6 +201,7 @@ func (c *Client) start(parent context.Context, endpoints *Endpoints) error {
 	if !options.DisableLeaderRouting && len(c.getNodes()) > 1 {
 		c.goroutines.Go(c.trackLeaders)
 	}
+	c.goroutines.Go(c.route.trackRoutes)
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,19 +11,13 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
-// Clients that connect at the same time all get the same sample of each gateway's load.
-func TestClientsThatStartTogetherUseEveryGateway(t *testing.T) {
+func TestClientsWithoutRoutesUseEveryGateway(t *testing.T) {
 	const clientCount = 300
-	for _, loads := range [][]uint32{{8, 2, 2}, {24, 14, 14}, {46, 40, 40}} {
-		clientCounts := make([]int, len(loads))
-		for seed := range clientCount {
-			c := newClientOfLoadedGateways(loads, seed, time.Unix(1, 0))
-			clientCounts[c.route.selectGateway("", nil, 0).index]++
-		}
-		for _, count := range clientCounts {
-			require.Greater(t, count, clientCount/4, "loads %v, client counts %v", loads, clientCounts)
-		}
+	var clientCounts [3]int
+	for seed := range clientCount {
+		clientCounts[newSeededGatewayClient(len(clientCounts), seed, time.Unix(1, 0)).route.selector.selectGateway("", nil).index]++
 	}
+	require.Greater(t, slices.Min(clientCounts[:]), clientCount/4, "client counts %v", clientCounts)
 }
 
 func TestClientReturnsToAGatewayThatServesAgain(t *testing.T) {
@@ -34,7 +29,7 @@ func TestClientReturnsToAGatewayThatServesAgain(t *testing.T) {
 	runFor := func(duration time.Duration, advice *pb.ResultBatch) {
 		for range duration / routeInterval {
 			now = now.Add(routeInterval)
-			if c.route.update(now); recovering.IsProbing() {
+			if c.route.update(now); recovering.isProbeActive {
 				probeCount++
 				recovering.adoptAdvice(advice)
 				recovering.takeAnswered(nil, nil)
@@ -42,10 +37,10 @@ func TestClientReturnsToAGatewayThatServesAgain(t *testing.T) {
 		}
 	}
 	runFor(10*time.Second, &pb.ResultBatch{NotServing: true})
-	require.Nil(t, c.route.selectGateway("", other, 0))
+	require.Nil(t, c.route.selector.selectGateway("", other))
 	require.LessOrEqual(t, probeCount, 15)
 	runFor(2*time.Second, new(pb.ResultBatch))
-	require.True(t, c.route.selectGateway("", other, 0) == recovering, "the gateway must be the standby again")
+	require.True(t, c.route.selector.selectGateway("", other) == recovering, "the gateway must be the standby again")
 }
 
 // A stream's first answer can wait behind the handshakes of other clients.

@@ -1,14 +1,14 @@
 package client
 
 import (
-	"cmp"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/gatewayset"
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 const (
@@ -22,10 +22,10 @@ const (
 	minGatewayDuration = 10 * time.Second
 )
 
-// gatewayRoute decides whether a client sends to the leaders or to a gateway, and to which (journal/gateway-role.md).
+// gatewayRoute decides whether a client sends to the leaders or to the gateways (journal/gateway-role.md).
 //
-// While the route is active, the client has streams to two gateways per set, and no connection to any other node
-// (journal/gateway-sets.md). Otherwise, and until it has a status, all gateways are one set.
+// While the route is active, the client follows GetRoutes, and has no connection to a node with replicas. Otherwise it keeps streams to
+// two gateways.
 //
 // After its start, only a leader's advice moves a client to the gateways, and only its own rate or the loss of all gateways moves it
 // back. So the relief that its move gives the leaders never brings it back, and clients do not oscillate.
@@ -33,92 +33,102 @@ type gatewayRoute struct {
 	client *Client
 	// isActive means that operations go to the gateways of selector.
 	isActive atomic.Bool
-	selector *gatewayset.Selector
-	// listing is that of the last status, or nil.
-	listing atomic.Pointer[gatewayset.Listing]
+	selector gatewaySelector
 	// isAdvised means that a leader has asked for the gateways since the last update.
 	isAdvised atomic.Bool
 	// operationCount counts the operations since rateTime.
 	operationCount atomic.Int64
+	// staleRoutes wakes trackRoutes.
+	staleRoutes signal
 
-	// The other fields belong to the monitor. selector has adoptedListing, and gateways, which are those among the first adoptedCount nodes.
-	adoptedListing *gatewayset.Listing
-	gateways       []gatewayset.Link
-	adoptedCount   int
+	// The other fields belong to the monitor. selector has the gateways among the first adoptedCount nodes.
+	adoptedCount int
 	// hasAnswer means that a gateway has told the client how many others there are.
 	hasAnswer     bool
 	previousCount int64
-	// usableTime is the last time at which the client had a primary, or that of its start.
+	// usableTime is the last time at which the client had a usable gateway, or that of its start.
 	usableTime, rateTime, returnTime time.Time
 }
 
 // start makes the route active if the endpoints list gateways. The client then learns from the first that answers whether it is
 // one of many, so that the handshakes of a fleet never reach the leaders.
 func (r *gatewayRoute) start(client *Client, seed uint64, now time.Time) {
-	r.client, r.usableTime, r.rateTime = client, now, now
-	r.selector = gatewayset.NewSelector(rand.New(rand.NewPCG(seed, 0)))
-	r.updateGateways()
-	r.isActive.Store(len(r.gateways) > 0)
+	r.client, r.usableTime, r.rateTime, r.staleRoutes = client, now, now, newSignal()
+	r.selector.random = rand.New(rand.NewPCG(seed, 0))
+	r.isActive.Store(slices.ContainsFunc(client.getNodes(), func(target *node) bool { return target.isGateway }))
 	r.update(now)
-}
-
-// adoptStatus takes the names of the gateways and the shard count.
-func (r *gatewayRoute) adoptStatus(status *pb.NodeStatus) {
-	listing := &gatewayset.Listing{ShardCount: len(status.GetShardLeaders())}
-	for _, entry := range status.GetNodes() {
-		if entry.GetGateway() {
-			listing.SortedNames = append(listing.SortedNames, entry.GetName())
-		}
-	}
-	slices.Sort(listing.SortedNames)
-	r.listing.Store(listing)
-}
-
-// selectGateway returns the gateway for an attempt on accountID that follows one on previous, or nil.
-func (r *gatewayRoute) selectGateway(accountID string, previous *node, rotation uint32) *node {
-	gateway, _ := r.selector.SelectGateway(accountID, previous, rotation).(*node)
-	return gateway
 }
 
 // update runs periodically, and when a node recovers. It selects the nodes that need a stream.
 func (r *gatewayRoute) update(now time.Time) {
-	r.updateGateways()
-	primary, hasPrimary := r.selector.Update(now, r.isActive.Load()).(*node)
-	if hasPrimary {
+	nodes := r.client.getNodes()
+	for _, added := range nodes[r.adoptedCount:] {
+		if added.isGateway {
+			r.selector.addGateway(added)
+		}
+	}
+	if r.adoptedCount = len(nodes); !r.isActive.Load() {
+		r.selector.routes.Store(nil)
+	}
+	r.selector.updateStreams(now)
+	primary := r.selector.selectGateway("", nil)
+	if primary != nil {
 		r.usableTime = now
 	}
 	if !r.client.options.DisableLeaderRouting {
 		r.chooseRoute(primary, now)
 	}
+	// An idle client keeps its routes.
+	if primary != nil && r.isActive.Load() && (r.selector.routes.Load() == nil || r.operationCount.Load() > 0) {
+		r.staleRoutes.notify()
+	}
 	needsReplicas := !r.isActive.Load() || now.Sub(r.usableTime) >= r.client.options.SilenceTimeout
-	for _, target := range r.client.getNodes() {
+	for _, target := range nodes {
 		if !target.isGateway {
-			target.SetSelected(needsReplicas)
+			target.setSelected(needsReplicas)
 		}
 	}
 }
 
-// updateGateways follows the changes of the nodes, the listing and isActive.
-func (r *gatewayRoute) updateGateways() {
-	nodes, previousCount := r.client.getNodes(), len(r.gateways)
-	r.gateways = slices.DeleteFunc(r.gateways, func(gateway gatewayset.Link) bool { return gateway.(*node).isRemoved.Load() })
-	var listing *gatewayset.Listing
-	if r.isActive.Load() {
-		listing = r.listing.Load()
-	}
-	if listing == r.adoptedListing && r.adoptedCount == len(nodes) && len(r.gateways) == previousCount {
-		return
-	}
-	for _, added := range nodes[r.adoptedCount:] {
-		if added.isGateway {
-			r.gateways = append(r.gateways, added)
+// trackRoutes runs until the client is closed. Stale routes cost time, never an answer.
+func (r *gatewayRoute) trackRoutes() {
+	c, clientID := r.client, rand.Uint64()
+	for {
+		select {
+		case <-c.lifetime.Done():
+			return
+		case <-r.staleRoutes:
 		}
+		var answer *pb.Routes
+		if source := r.selector.selectGateway("", nil); source != nil {
+			ctx, cancel := context.WithCancel(c.lifetime)
+			stopWatching := source.watchUnaryCall(new(call), cancel)
+			answer, _ = source.connection.GetRoutes(ctx, &pb.GetRoutesRequest{ClientId: clientID}) // The next call repeats it.
+			stopWatching()
+			cancel()
+		}
+		if answer != nil {
+			r.adoptRoutes(answer.GetGateways())
+		}
+		timing.WaitFor(c.lifetime, max(time.Duration(answer.GetRefreshMs())*time.Millisecond, minLeaderRefreshInterval))
 	}
-	r.adoptedListing, r.adoptedCount = listing, len(nodes)
-	r.selector.SetGateways(r.gateways, *cmp.Or(listing, new(gatewayset.Listing)))
 }
 
-// chooseRoute takes one of the client's primaries, or nil if it has none.
+// adoptRoutes takes Routes.gateways. Of the nodes with one name, the last has the newest address.
+func (r *gatewayRoute) adoptRoutes(names []string) {
+	gatewaysByName, routes := map[string]*node{}, make([]*node, len(names))
+	for _, known := range r.client.getNodes() {
+		if known.isGateway {
+			gatewaysByName[known.name] = known
+		}
+	}
+	for shard, name := range names {
+		routes[shard] = gatewaysByName[name]
+	}
+	r.selector.routes.Store(&routes)
+}
+
+// chooseRoute takes a usable gateway, or nil if it has none.
 func (r *gatewayRoute) chooseRoute(primary *node, now time.Time) {
 	if now.Sub(r.rateTime) >= ratePeriod {
 		r.rateTime, r.previousCount = now, r.operationCount.Swap(0)
@@ -127,14 +137,14 @@ func (r *gatewayRoute) chooseRoute(primary *node, now time.Time) {
 	isAdvised, isFirstAnswer := r.isAdvised.Swap(false), primary != nil && !r.hasAnswer
 	r.hasAnswer = r.hasAnswer || isFirstAnswer
 	// A client that goes to the leaders has streams to two gateways. One with more streams is in a fleet already.
-	isInFleet := isFirstAnswer && (int(primary.streamCount.Load())-1)*len(r.gateways)/2 >= fleetClientCount
+	isInFleet := isFirstAnswer && (int(primary.streamCount.Load())-1)*len(r.selector.ranking)/2 >= fleetClientCount
 	switch {
 	case !r.isActive.Load():
 		if (isAdvised || isInFleet) && primary != nil && operationCount < heavyOperationCount/2 {
 			r.returnTime = now.Add(minGatewayDuration)
 			r.isActive.Store(true)
 		}
-	case isFirstAnswer && !isInFleet, operationCount >= heavyOperationCount && !now.Before(r.returnTime), now.Sub(r.usableTime) >= gatewayset.ReplacementDelay:
+	case isFirstAnswer && !isInFleet, operationCount >= heavyOperationCount && !now.Before(r.returnTime), now.Sub(r.usableTime) >= replacementDelay:
 		r.isActive.Store(false)
 		r.client.staleLeaders.notify()
 	}
@@ -142,5 +152,5 @@ func (r *gatewayRoute) chooseRoute(primary *node, now time.Time) {
 
 // admitEarlyRepeat reports whether the operations of a stalled gateway may move before the silence timeout.
 func (r *gatewayRoute) admitEarlyRepeat(stalled *node, now time.Time) bool {
-	return r.isActive.Load() && r.selector.AdmitEarlyRepeat(stalled, now)
+	return r.isActive.Load() && r.selector.admitEarlyRepeat(stalled, now)
 }

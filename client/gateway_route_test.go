@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
+	"woodhaven.example/escrowdb/internal/base/ids"
 )
 
 // fleetStreamCount makes a gateway look as if it had many clients.
@@ -27,6 +29,7 @@ type gatewayRegion struct {
 	statusCount atomic.Int64
 	// addresses is the list of nodes in each status.
 	addresses atomic.Pointer[[]*pb.NodeAddress]
+	routes    atomic.Pointer[pb.Routes]
 }
 
 func startGatewayRegion(t *testing.T, gatewayCount int, advice *pb.ResultBatch) *gatewayRegion {
@@ -41,7 +44,10 @@ func startGatewayRegion(t *testing.T, gatewayCount int, advice *pb.ResultBatch) 
 			}
 			return clienttest.NewWriteResult(&pb.WriteResponse{Id: name, Status: client.Confirmed})
 		}
-		nodes[index].HandleUnary = func(context.Context, any) (any, error) {
+		nodes[index].HandleUnary = func(_ context.Context, request any) (any, error) {
+			if _, isRoutes := request.(*pb.GetRoutesRequest); isRoutes {
+				return cmp.Or(r.routes.Load(), new(pb.Routes)), nil
+			}
 			r.statusCount.Add(1)
 			return &pb.NodeStatus{ShardLeaders: []string{"us-1"}, Nodes: *r.addresses.Load()}, nil
 		}
@@ -147,12 +153,11 @@ func TestHeavyClientLeavesTheGatewaysDespiteTheAdvice(t *testing.T) {
 	})
 }
 
-func TestClientLeavesAGatewayThatIsLostDrainingOrLoaded(t *testing.T) {
+func TestClientLeavesAGatewayThatIsLostOrDraining(t *testing.T) {
 	t.Parallel()
 	for name, disturb := range map[string]func(gateway *clienttest.Node){
 		"lost":     (*clienttest.Node).Stop,
 		"draining": func(gateway *clienttest.Node) { gateway.Advice.Store(&pb.ResultBatch{NotServing: true}) },
-		"loaded":   func(gateway *clienttest.Node) { gateway.Advice.Store(&pb.ResultBatch{LoadPercent: 90}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -163,6 +168,39 @@ func TestClientLeavesAGatewayThatIsLostDrainingOrLoaded(t *testing.T) {
 			waitUntil(t, func() bool { next := r.findServingNode(ledger); return next != primary && next.IsGateway })
 		})
 	}
+}
+
+func TestClientFollowsItsRoutesWhileTheirGatewaysWork(t *testing.T) {
+	t.Parallel()
+	const shardCount = 3
+	r := startGatewayRegion(t, 6, &pb.ResultBatch{StreamCount: fleetStreamCount})
+	var accountIDs [shardCount]string
+	for number := range 100 {
+		accountIDs[ids.GetShard(fmt.Sprint("us.", number), shardCount)] = fmt.Sprint("us.", number)
+	}
+	ledger := r.openClient(client.Options{})
+	listServingNodes := func() (names []string) {
+		for _, accountID := range accountIDs {
+			response, err := ledger.Deposit(t.Context(), accountID, 1)
+			require.NoError(t, err)
+			names = append(names, response.GetId())
+		}
+		return names
+	}
+	for _, names := range [][]string{{"us-2", "us-3", "us-4"}, {"us-5", "us-6", "us-5"}} {
+		r.routes.Store(&pb.Routes{Gateways: names})
+		waitUntil(t, func() bool {
+			hasOtherStream := slices.ContainsFunc(r.gateways, func(node *clienttest.Node) bool {
+				return node.GetStreamCount() > 0 && !slices.Contains(names, node.Name)
+			})
+			return slices.Equal(listServingNodes(), names) && !hasOtherStream
+		})
+	}
+
+	r.gateways[4].Stop()
+	waitUntil(t, func() bool { return slices.Equal(listServingNodes(), []string{"us-5", "us-5", "us-5"}) })
+	r.routes.Store(&pb.Routes{Gateways: []string{"us-7", "us-unknown", "us-1"}})
+	waitUntil(t, func() bool { return slices.Equal(listServingNodes(), []string{"us-7", "us-7", "us-7"}) })
 }
 
 func TestClientUsesTheLeaderWithoutAnyGateway(t *testing.T) {

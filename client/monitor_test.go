@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestMonitorSleepsOnlyWhileNoAnswerIsAwaited(t *testing.T) {
+func TestMonitorSleepsOnlyWhileNoAnswerisAwaited(t *testing.T) {
 	for name, addWork := range map[string]func(c *Client){
 		"operation":  func(c *Client) { require.NoError(t, c.reserveCapacity(1)) },
 		"unary call": func(c *Client) { c.getNodes()[0].watchUnaryCall(new(call), func() {}) },
-		"probe":      func(c *Client) { c.getNodes()[0].RequestProbe() },
+		"probe":      func(c *Client) { c.getNodes()[0].requestProbe() },
 	} {
 		c := newGatewayClient(2, time.Now())
 		c.options.MaxPendingOperations, c.monitor.ticker = 1, time.NewTicker(tickInterval)

@@ -86,18 +86,14 @@ func newNode(client *Client, index int, name string, connection *connection) *no
 	return n
 }
 
-func (n *node) GetName() string    { return n.name }
-func (n *node) IsSelected() bool   { return n.isSelected.Load() }
 func (n *node) isResponsive() bool { return n.failure.Load() == nil }
 
-// isAvailable reports whether the node may get new operations, and IsUsable whether it also asks for them.
+// isAvailable reports whether the node may get new operations, and isUsable whether it also asks for them.
 func (n *node) isAvailable() bool { return n.isResponsive() && n.isSelected.Load() }
-func (n *node) IsUsable() bool    { return n.isAvailable() && !n.isNotServing.Load() }
+func (n *node) isUsable() bool    { return n.isAvailable() && !n.isNotServing.Load() }
 
-func (n *node) IsNotServing() bool { return n.isAvailable() && n.isNotServing.Load() }
-
-// IsAwaited reports whether the node is connecting or silent, as opposed to refusing.
-func (n *node) IsAwaited() bool {
+// isAwaited reports whether the node is connecting or silent, as opposed to refusing.
+func (n *node) isAwaited() bool {
 	failure := n.failure.Load()
 	return failure == n.unselected || failure == n.notConnected || failure == n.silent
 }

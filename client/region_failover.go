@@ -69,7 +69,7 @@ func (c *Client) getCurrent() *Client {
 // canMoveWork reports whether any node, of this region or of the current one, can take the work of a failed node.
 func (c *Client) canMoveWork() bool { return c.hasResponsiveNode() || c.getCurrent() != c }
 
-func (c *Client) hasUsableNode() bool { return slices.ContainsFunc(c.getNodes(), (*node).IsUsable) }
+func (c *Client) hasUsableNode() bool { return slices.ContainsFunc(c.getNodes(), (*node).isUsable) }
 
 func (f *failover) reportFailure() {
 	if f != nil {
@@ -186,7 +186,7 @@ func (c *Client) sampleNodes(isFirstRound bool) []*node {
 	var usable, others []*node
 	nodes := c.listCurrentNodes()
 	for _, index := range rand.Perm(len(nodes)) {
-		if nodes[index].IsUsable() {
+		if nodes[index].isUsable() {
 			usable = append(usable, nodes[index])
 		} else {
 			others = append(others, nodes[index])

@@ -27,7 +27,7 @@ const (
 // is no other.
 func (c *Client) selectNode(accountID string, previous *node, rotation uint32) *node {
 	if c.route.isActive.Load() {
-		if gateway := c.route.selectGateway(accountID, previous, rotation); gateway != nil {
+		if gateway := c.route.selector.selectGateway(accountID, previous); gateway != nil {
 			return gateway
 		}
 	}
@@ -48,7 +48,7 @@ func (c *Client) selectNode(accountID string, previous *node, rotation uint32) *
 		case !candidate.isAvailable():
 		case !candidate.isGateway && candidate != previous:
 			return candidate
-		case fallback == nil || !fallback.IsUsable():
+		case fallback == nil || !fallback.isUsable():
 			fallback = candidate
 		}
 	}
@@ -133,9 +133,6 @@ func (c *Client) refreshLeaders(source *node, nodesByName map[string]*node) bool
 	c.addRevocations(status.GetRevokedCertificates())
 	c.discoverNodes(status, nodesByName)
 	names := status.GetShardLeaders()
-	if len(names) > 0 && status.GetConfigurationVersion() >= c.configurationVersion {
-		c.route.adoptStatus(status)
-	}
 	if len(names) == 0 || c.route.isActive.Load() {
 		return err == nil
 	}

@@ -47,7 +47,7 @@ func (s *silenceState) countTick() {
 	}
 }
 
-func (n *node) RequestProbe() {
+func (n *node) requestProbe() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if !n.isProbeActive {
@@ -59,12 +59,6 @@ func (n *node) requestProbeLocked() {
 	n.isProbeUnsent, n.isProbeActive = true, true
 	n.client.monitor.wake()
 	n.hasWork.notify()
-}
-
-func (n *node) IsProbing() bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.isProbeActive
 }
 
 // isProbeDueLocked gives a gateway's reads the time that they usually take, since a client with few operations would otherwise

@@ -17,7 +17,7 @@ func newResponsiveNode() *node {
 	n := newNode(c, 0, "us-1", newUnconnected())
 	n.isDirect.Store(true)
 	c.nodes.Store(&[]*node{n})
-	n.SetSelected(true)
+	n.setSelected(true)
 	n.handleStreamStart()
 	n.takeAnswered(nil, nil)
 	n.roundTrip = time.Millisecond

@@ -16,8 +16,8 @@ import (
 	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
-// SetSelected opens the node's stream, or closes it once its work has ended. The connection then closes at its idle timeout.
-func (n *node) SetSelected(isSelected bool) {
+// setSelected opens the node's stream, or closes it once its work has ended. The connection then closes at its idle timeout.
+func (n *node) setSelected(isSelected bool) {
 	if n.isSelected.Store(isSelected); isSelected == (n.failure.Load() != n.unselected) {
 		return
 	}

@@ -59,6 +59,15 @@ var scenarioBugs = []plantedBug{
 	{"withdraw_without_a_quorum", "", []substitution{
 		{"core/replica/withdrawal.go", "group.ConfirmQuorum(", "func(done func()) { done() }("},
 	}},
+	{"route_to_a_stalling_gateway", "", []substitution{
+		{"core/balancing/weights.go", "workShare + lostShareFactor*lostShare", "workShare + 0*lostShare"},
+	}},
+	{"route_to_a_silent_gateway", "", []substitution{
+		{"core/balancing/weights.go", "costReport{cost, now + p.reportTimeout}", "costReport{cost, now + 100*p.reportTimeout}"},
+	}},
+	{"weigh_gateways_before_all_have_reported", "", []substitution{
+		{"core/balancing/weights.go", "now < p.startTime+p.reportTimeout", "false"},
+	}},
 	{"withdraw_without_capacity", "", []substitution{
 		{"core/withdrawal/planner.go", "work > utilization*", "work > 100*utilization*"},
 	}},

@@ -29,8 +29,8 @@ func startGatewayRun(t *testing.T) (*scriptedRun, *node) {
 	return r, r.regions[regionUS].gateways[0]
 }
 
-func TestIdleGatewayOnlyReceivesNotices(t *testing.T) {
-	const seconds, groupCount, noticesPerSecond = 4, 3, 2
+func TestIdleGatewayOnlyReportsItsCostAndReceivesNotices(t *testing.T) {
+	const seconds, groupCount, noticesPerSecond, reportsPerSecond = 4, 3, 2, 2
 	r, gateway := startGatewayRun(t)
 	r.runFor(3 * time.Second)
 	sentCount, receivedCount := 0, 0
@@ -42,8 +42,8 @@ func TestIdleGatewayOnlyReceivesNotices(t *testing.T) {
 		}
 	}
 	r.runFor(seconds * time.Second)
-	require.Zero(t, sentCount)
-	require.InDelta(t, seconds*groupCount*noticesPerSecond, receivedCount, groupCount)
+	require.InDelta(t, seconds*reportsPerSecond, sentCount, 1)
+	require.InDelta(t, seconds*(groupCount*noticesPerSecond+reportsPerSecond), receivedCount, groupCount)
 	require.True(t, gateway.getStatus().GetReady())
 }
 

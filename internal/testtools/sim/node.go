@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/gatewayset"
 	"woodhaven.example/escrowdb/internal/core/pace"
 	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/node/server"
@@ -31,8 +30,8 @@ type region struct {
 	nodes []*node
 	// servers lists the nodes that are neither witnesses nor gateways.
 	servers, gateways []*node
-	// selectors has one element per SDK client, from the first request through gateways.
-	selectors        []*gatewayset.Selector
+	// routedClients has one element per SDK client, from the first request through gateways.
+	routedClients    []*routedClient
 	converter        *server.Converter
 	converterCluster *config.Cluster
 	// placement is that of the initial configuration, or the current one in a run that splits its shards.

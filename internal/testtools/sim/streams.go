@@ -34,9 +34,8 @@ type executeStream struct {
 
 	// The client's end.
 	unsent []streamOperation
-	// receivedAdvice is that of the last answer, if hasAnswer.
-	receivedAdvice       pace.Advice
-	hasAnswer, isProbing bool
+	// receivedAdvice is that of the last answer.
+	receivedAdvice pace.Advice
 	// A write may be sent from nextSendTime, and a batch of reads from nextReadTime. sendCount counts the batches.
 	nextSendTime, nextReadTime time.Duration
 	sendCount                  int

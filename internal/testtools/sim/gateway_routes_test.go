@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRoutesAvoidSlowAndLostGatewaysAcrossAChangeOfLeader(t *testing.T) {
+	r, gateways, _ := startGatewayRegion(t)
+	const clientCount = 600
+	// countClients returns the number of routes that name each gateway, after the load has run for duration.
+	countClients := func(duration time.Duration) map[string]int {
+		r.runLoad(duration)
+		counts := map[string]int{}
+		for clientID := range uint64(clientCount) {
+			routes := gateways[5].process.pacer.Routes.GetRoutes(clientID, r.now).GetGateways()
+			require.Len(t, routes, r.cluster.ShardCount)
+			for _, name := range routes {
+				counts[name]++
+			}
+		}
+		return counts
+	}
+	evenCount := clientCount * r.cluster.ShardCount / len(gateways)
+	counts := countClients(3 * time.Second)
+	for _, gateway := range gateways {
+		require.InEpsilon(t, evenCount, counts[gateway.name], 0.25, gateway.name)
+	}
+
+	r.slowDown(gateways[0], 0.3, time.Minute)
+	gateways[1].pausedUntil = r.now + 8*time.Second
+	require.Zero(t, countClients(2500 * time.Millisecond)[gateways[1].name])
+	require.Less(t, countClients(2500 * time.Millisecond)[gateways[0].name], evenCount/10)
+
+	// The next leader must not name only the gateways that it has heard first.
+	r.listLeaders()[r.cluster.ShardCount].pausedUntil = r.now + time.Minute
+	for range 25 {
+		counts = countClients(100 * time.Millisecond)
+		for _, gateway := range gateways[2:] {
+			require.Positive(t, counts[gateway.name], gateway.name)
+		}
+	}
+	require.Positive(t, countClients(12 * time.Second)[gateways[1].name], "after its pause")
+}
