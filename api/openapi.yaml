@@ -70,6 +70,6 @@ openapiOptions:
     - {method: escrowdb.v1.Ledger.ReplayWrites, option: *read}
     - {method: escrowdb.v1.Ledger.GetAudit, option: *read}
     - {method: escrowdb.v1.Ledger.GetStatus, option: *read}
-    - {method: escrowdb.v1.Ledger.GetRoutes, option: *read}
+    - {method: escrowdb.v1.Ledger.GetGatewayRoutes, option: *read}
     - {method: escrowdb.v1.Ledger.GetConfiguration, option: *read}
     - {method: escrowdb.v1.Ledger.ApplyConfiguration, option: *read}

@@ -24,7 +24,7 @@ const (
 
 // gatewayRoute decides whether a client sends to the leaders or to the gateways (journal/gateway-role.md).
 //
-// While the route is active, the client follows GetRoutes, and has no connection to a node with replicas. Otherwise it keeps streams to
+// While the route is active, the client follows GetGatewayRoutes, and has no connection to a node with replicas. Otherwise it keeps streams to
 // two gateways.
 //
 // After its start, only a leader's advice moves a client to the gateways, and only its own rate or the loss of all gateways moves it
@@ -99,11 +99,11 @@ func (r *gatewayRoute) trackRoutes() {
 			return
 		case <-r.staleRoutes:
 		}
-		var answer *pb.Routes
+		var answer *pb.GatewayRoutes
 		if source := r.selector.selectGateway("", nil); source != nil {
 			ctx, cancel := context.WithCancel(c.lifetime)
 			stopWatching := source.watchUnaryCall(new(call), cancel)
-			answer, _ = source.connection.GetRoutes(ctx, &pb.GetRoutesRequest{ClientId: clientID}) // The next call repeats it.
+			answer, _ = source.connection.GetGatewayRoutes(ctx, &pb.GetGatewayRoutesRequest{ClientId: clientID}) // The next call repeats it.
 			stopWatching()
 			cancel()
 		}
@@ -114,7 +114,7 @@ func (r *gatewayRoute) trackRoutes() {
 	}
 }
 
-// adoptRoutes takes Routes.gateways. Of the nodes with one name, the last has the newest address.
+// adoptRoutes takes GatewayRoutes.gateways. Of the nodes with one name, the last has the newest address.
 func (r *gatewayRoute) adoptRoutes(names []string) {
 	gatewaysByName, routes := map[string]*node{}, make([]*node, len(names))
 	for _, known := range r.client.getNodes() {

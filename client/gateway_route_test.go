@@ -29,7 +29,7 @@ type gatewayRegion struct {
 	statusCount atomic.Int64
 	// addresses is the list of nodes in each status.
 	addresses atomic.Pointer[[]*pb.NodeAddress]
-	routes    atomic.Pointer[pb.Routes]
+	routes    atomic.Pointer[pb.GatewayRoutes]
 }
 
 func startGatewayRegion(t *testing.T, gatewayCount int, advice *pb.ResultBatch) *gatewayRegion {
@@ -45,8 +45,8 @@ func startGatewayRegion(t *testing.T, gatewayCount int, advice *pb.ResultBatch) 
 			return clienttest.NewWriteResult(&pb.WriteResponse{Id: name, Status: client.Confirmed})
 		}
 		nodes[index].HandleUnary = func(_ context.Context, request any) (any, error) {
-			if _, isRoutes := request.(*pb.GetRoutesRequest); isRoutes {
-				return cmp.Or(r.routes.Load(), new(pb.Routes)), nil
+			if _, isRoutes := request.(*pb.GetGatewayRoutesRequest); isRoutes {
+				return cmp.Or(r.routes.Load(), new(pb.GatewayRoutes)), nil
 			}
 			r.statusCount.Add(1)
 			return &pb.NodeStatus{ShardLeaders: []string{"us-1"}, Nodes: *r.addresses.Load()}, nil
@@ -188,7 +188,7 @@ func TestClientFollowsItsRoutesWhileTheirGatewaysWork(t *testing.T) {
 		return names
 	}
 	for _, names := range [][]string{{"us-2", "us-3", "us-4"}, {"us-5", "us-6", "us-5"}} {
-		r.routes.Store(&pb.Routes{Gateways: names})
+		r.routes.Store(&pb.GatewayRoutes{Gateways: names})
 		waitUntil(t, func() bool {
 			hasOtherStream := slices.ContainsFunc(r.gateways, func(node *clienttest.Node) bool {
 				return node.GetStreamCount() > 0 && !slices.Contains(names, node.Name)
@@ -199,7 +199,7 @@ func TestClientFollowsItsRoutesWhileTheirGatewaysWork(t *testing.T) {
 
 	r.gateways[4].Stop()
 	waitUntil(t, func() bool { return slices.Equal(listServingNodes(), []string{"us-5", "us-5", "us-5"}) })
-	r.routes.Store(&pb.Routes{Gateways: []string{"us-7", "us-unknown", "us-1"}})
+	r.routes.Store(&pb.GatewayRoutes{Gateways: []string{"us-7", "us-unknown", "us-1"}})
 	waitUntil(t, func() bool { return slices.Equal(listServingNodes(), []string{"us-7", "us-7", "us-7"}) })
 }
 

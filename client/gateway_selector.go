@@ -20,7 +20,7 @@ const (
 	earlyRepeatInterval, saturatedPercent = time.Second, 85
 )
 
-// gatewaySelector sends an operation to the gateway that GetRoutes has named for its account. While that is unknown or does not work, it
+// gatewaySelector sends an operation to the gateway that GetGatewayRoutes has named for its account. While that is unknown or does not work, it
 // uses another of the routes or, failing that, of its own random ranking. Only selectGateway and routes are safe for concurrent use.
 type gatewaySelector struct {
 	random *rand.Rand

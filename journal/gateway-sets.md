@@ -10,7 +10,7 @@ The loopback runs had 4 cores of a machine whose load average was 100 to 200, so
 
 ## The sets
 
-Shards and gateways lie on one line, and a set has the gateways that overlap its shards. [docs/sdk.md](../docs/sdk.md#the-sets-for-a-client-in-another-language) has the rule.
+Shards and gateways lie on one line, and a set has the gateways that overlap its shards. [Routes](gateway-routes.md) have since replaced all of this.
 
 | Option | Verdict |
 | --- | --- |

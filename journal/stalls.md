@@ -74,6 +74,4 @@ keeps both under the quota once a quarter of the machines must be avoided. And w
 Whether [the hub](hub.md) and the lower [fixed costs](fixed-cost.md) reach the targets for reads, packets and 180,000/s depends on the same costs per packet. That needs the 60 machines of the targets, and so do the faults at the peak.
 The split and the fleet need 120. [Where the time goes](where-the-time-goes.md#one-client-per-region-with-the-hub) has the answers.
 
-## Fewer gateways per leader
-
-Whether clients that keep to one gateway, fewer active gateways, or routing by shard bring both roles under the quota depends on the same costs. The busiest region alone answers that, beside a second one that sends it the other regions' postings.
+[Routes](gateway-routes.md) later gave each leader fewer gateways.

@@ -18,7 +18,7 @@ const (
 	refreshSpacing                         = 25 * time.Millisecond
 )
 
-// Advisor answers GetRoutes. It is safe for concurrent use, and its zero value knows no gateway.
+// Advisor answers GetGatewayRoutes. It is safe for concurrent use, and its zero value knows no gateway.
 //
 // The gateways lie side by side on one line, each as long as its weight, and the shards divide that line equally. A client's gateway for
 // a shard is one that overlaps the shard, with a probability in proportion to the overlap. The draw is a weighted rendezvous hash of the
@@ -73,13 +73,13 @@ func newLine(nodes []config.Node, shardCount int, getWeight func(index int) floa
 	return line{shardCount, segments}
 }
 
-// GetRoutes returns the routes of a client at the monotonic time now.
-func (a *Advisor) GetRoutes(clientID uint64, now time.Duration) *pb.Routes {
+// GetGatewayRoutes returns the routes of a client at the monotonic time now.
+func (a *Advisor) GetGatewayRoutes(clientID uint64, now time.Duration) *pb.GatewayRoutes {
 	a.mutex.Lock()
 	a.lastRefreshTime = min(max(a.lastRefreshTime+refreshSpacing, now+minRefreshInterval), now+maxRefreshInterval)
 	current, refreshInterval := a.line, a.lastRefreshTime-now
 	a.mutex.Unlock()
-	return &pb.Routes{Gateways: current.selectGateways(clientID), RefreshMs: uint32(refreshInterval.Milliseconds())}
+	return &pb.GatewayRoutes{Gateways: current.selectGateways(clientID), RefreshMs: uint32(refreshInterval.Milliseconds())}
 }
 
 // selectGateways returns a name for each shard, or nil without gateways.

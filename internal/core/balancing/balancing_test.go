@@ -25,7 +25,7 @@ func listRoutes(nodes []config.Node, weights []uint32, shardCount, clientCount i
 	var advisor Advisor
 	advisor.SetWeights(nodes, weights, shardCount)
 	for clientID := range clientCount {
-		routes = append(routes, advisor.GetRoutes(uint64(clientID), 0).GetGateways())
+		routes = append(routes, advisor.GetGatewayRoutes(uint64(clientID), 0).GetGateways())
 	}
 	return routes
 }
@@ -87,7 +87,7 @@ func TestOnlyActiveGatewaysWithAWeightAreNamed(t *testing.T) {
 	require.Equal(t, []string{"gateway-1", "gateway-2", "gateway-3"}, listNames())
 	require.Equal(t, []string{"gateway-1", "gateway-2", "gateway-3"}, listNames(9, 0, 0, 0, 9))
 	require.Empty(t, listRoutes(nodes[4:], nil, 2, 1)[0])
-	require.Empty(t, new(Advisor).GetRoutes(1, 0).GetGateways())
+	require.Empty(t, new(Advisor).GetGatewayRoutes(1, 0).GetGateways())
 }
 
 func TestManyClientsRefreshLessOften(t *testing.T) {
@@ -97,7 +97,7 @@ func TestManyClientsRefreshLessOften(t *testing.T) {
 		for now := time.Duration(0); now < 200*time.Second; now += 5 * time.Millisecond {
 			for client, dueTime := range dueTimes {
 				if now >= dueTime {
-					dueTimes[client] = now + time.Duration(advisor.GetRoutes(0, now).GetRefreshMs())*time.Millisecond
+					dueTimes[client] = now + time.Duration(advisor.GetGatewayRoutes(0, now).GetRefreshMs())*time.Millisecond
 					callCount++
 				}
 			}

@@ -103,11 +103,11 @@ func (s *service) GetStatus(ctx context.Context, message *pb.GetStatusRequest) (
 	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetStatus, renderStatus)
 }
 
-func (s *service) GetRoutes(ctx context.Context, message *pb.GetRoutesRequest) (*pb.Routes, error) {
+func (s *service) GetGatewayRoutes(ctx context.Context, message *pb.GetGatewayRoutesRequest) (*pb.GatewayRoutes, error) {
 	if err := s.authorizeCall(ctx, config.ScopeRead); err != nil {
 		return nil, s.metrics.countRejection(err)
 	}
-	return s.pacer.Routes.GetRoutes(message.GetClientId(), s.getUptime()), nil
+	return s.pacer.Routes.GetGatewayRoutes(message.GetClientId(), s.getUptime()), nil
 }
 
 // executeUnary authorizes, validates and executes message, and renders the response. In an inline call it returns errPending instead of waiting.

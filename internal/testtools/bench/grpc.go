@@ -71,14 +71,14 @@ func (grpcCodec) encodeRequest(fields []hpack.HeaderField, operation *pb.Operati
 }
 
 func (grpcCodec) encodeRoutesRequest(fields []hpack.HeaderField, clientID uint64) ([]hpack.HeaderField, []byte, error) {
-	return encodeGRPCRequest(fields, pb.Ledger_GetRoutes_FullMethodName, &pb.GetRoutesRequest{ClientId: clientID})
+	return encodeGRPCRequest(fields, pb.Ledger_GetGatewayRoutes_FullMethodName, &pb.GetGatewayRoutesRequest{ClientId: clientID})
 }
 
-func (grpcCodec) decodeRoutes(body []byte) (*pb.Routes, error) {
+func (grpcCodec) decodeRoutes(body []byte) (*pb.GatewayRoutes, error) {
 	if len(body) < grpcPrefixSize {
-		return nil, errors.New("GetRoutes has returned no message")
+		return nil, errors.New("GetGatewayRoutes has returned no message")
 	}
-	routes := new(pb.Routes)
+	routes := new(pb.GatewayRoutes)
 	return routes, routes.UnmarshalVT(body[grpcPrefixSize:])
 }
 

@@ -41,9 +41,9 @@ type http2Codec interface {
 	encodeRequest(fields []hpack.HeaderField, operation *pb.Operation) (allFields []hpack.HeaderField, body []byte, err error)
 	// decodeResponse takes the response's header fields and trailers.
 	decodeResponse(fields []hpack.HeaderField, body []byte, isRead bool) *pb.Result
-	// These are the same for GetRoutes.
+	// These are the same for GetGatewayRoutes.
 	encodeRoutesRequest(fields []hpack.HeaderField, clientID uint64) (allFields []hpack.HeaderField, body []byte, err error)
-	decodeRoutes(body []byte) (*pb.Routes, error)
+	decodeRoutes(body []byte) (*pb.GatewayRoutes, error)
 }
 
 // http2Connection sends the requests of one client to one node, and dials again after its socket has closed. Without TLS
@@ -74,7 +74,7 @@ type http2Connection struct {
 
 // http2Call is one request and its response.
 type http2Call struct {
-	// operation is nil in a call of GetRoutes for clientID. Its done gets nil once body is complete.
+	// operation is nil in a call of GetGatewayRoutes for clientID. Its done gets nil once body is complete.
 	operation        *pb.Operation
 	clientID         uint64
 	consistencyToken string
@@ -136,7 +136,7 @@ func (c *http2Connection) startOperation(operation *pb.Operation, consistencyTok
 	c.startCall(&http2Call{operation: operation, consistencyToken: consistencyToken, done: done})
 }
 
-func (c *http2Connection) fetchRoutes(clientID uint64) (*pb.Routes, error) {
+func (c *http2Connection) fetchRoutes(clientID uint64) (*pb.GatewayRoutes, error) {
 	failures := make(chan *pb.Result, 1)
 	call := &http2Call{clientID: clientID, done: func(failure *pb.Result) { failures <- failure }}
 	c.startCall(call)

@@ -181,9 +181,9 @@ func (c jsonCodec) encodeRoutesRequest(fields []hpack.HeaderField, clientID uint
 	return append(fields, hpack.HeaderField{Name: ":path", Value: c.pathPrefix + formatRoutesPath(clientID)}, hpack.HeaderField{Name: ":method", Value: http.MethodGet}), nil, nil
 }
 
-func (jsonCodec) decodeRoutes(body []byte) (*pb.Routes, error) { return parseJSONRoutes(body) }
+func (jsonCodec) decodeRoutes(body []byte) (*pb.GatewayRoutes, error) { return parseJSONRoutes(body) }
 
-func (c *jsonConnection) fetchRoutes(clientID uint64) (*pb.Routes, error) {
+func (c *jsonConnection) fetchRoutes(clientID uint64) (*pb.GatewayRoutes, error) {
 	var request fasthttp.Request
 	var response fasthttp.Response
 	request.SetRequestURI(c.apiURL + formatRoutesPath(clientID))

@@ -16,10 +16,10 @@ import (
 	"woodhaven.example/escrowdb/internal/base/ids"
 )
 
-// routesRetryDelay follows a call of GetRoutes that has failed.
+// routesRetryDelay follows a call of GetGatewayRoutes that has failed.
 const routesRetryDelay = 250 * time.Millisecond
 
-// routeFollower keeps a unaryClient's gateway for each shard, as GetRoutes advises.
+// routeFollower keeps a unaryClient's gateway for each shard, as GetGatewayRoutes advises.
 type routeFollower struct {
 	clientID uint64
 	// gateways has all of the region's by name. A connection dials at its first request.
@@ -81,10 +81,10 @@ func (f *routeFollower) refreshRoutes(source *unaryNode) time.Duration {
 	return time.Duration(answer.GetRefreshMs()) * time.Millisecond
 }
 
-func formatRoutesPath(clientID uint64) string { return fmt.Sprint("routes?client_id=", clientID) }
+func formatRoutesPath(clientID uint64) string { return fmt.Sprint("gateway-routes?client_id=", clientID) }
 
-func parseJSONRoutes(content []byte) (*pb.Routes, error) {
-	routes := new(pb.Routes)
+func parseJSONRoutes(content []byte) (*pb.GatewayRoutes, error) {
+	routes := new(pb.GatewayRoutes)
 	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(content, routes); err != nil || routes.GetRefreshMs() == 0 {
 		return nil, cmp.Or(err, errors.New(string(content)))
 	}

@@ -47,7 +47,7 @@ type unaryConnection interface {
 	// startOperation does not block. It calls done once, on another goroutine, within attemptTimeout plus responseGrace.
 	startOperation(operation *pb.Operation, consistencyToken string, done func(*pb.Result))
 	// fetchRoutes blocks for at most as long.
-	fetchRoutes(clientID uint64) (*pb.Routes, error)
+	fetchRoutes(clientID uint64) (*pb.GatewayRoutes, error)
 	closeConnection()
 }
 

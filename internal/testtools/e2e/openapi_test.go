@@ -143,7 +143,7 @@ func TestOpenAPIDocumentAgreesWithTheServer(t *testing.T) {
 				"cross_region": false, "lifted_freeze_ids": [], "replicated_regions": []}
 		}]}`, 200},
 		{"GetAccount", `{}`, 200}, {"GetHold", `{}`, 200}, {"GetPayment", `{}`, 200}, {"ListEntries", `{}`, 200},
-		{"GetRoutes", `{"client_id": "7"}`, 200}, {"ListHolds", `{"page_size": 5}`, 200}, {"ListRefunds", `{"page_size": 5}`, 200},
+		{"GetGatewayRoutes", `{"client_id": "7"}`, 200}, {"ListHolds", `{"page_size": 5}`, 200}, {"ListRefunds", `{"page_size": 5}`, 200},
 		{"GetAudit", `{"time": "2027-01-01T00:00:00Z"}`, 200}, {"GetConfiguration", `{}`, 200}, {"ApplyConfiguration", `{}`, 400},
 	} {
 		require.Contains(t, routes, step.method)

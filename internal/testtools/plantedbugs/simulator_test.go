@@ -126,7 +126,7 @@ func TestScenarioCatchesBug(t *testing.T) {
 			var output []byte
 			// The simulator's tests take the longest, so they run only if the others pass.
 			for _, packages := range [][]string{
-				{"../../core/shard/...", "../../core/hub", "../../core/lateness", "../../core/raftgroup", "../../core/recreation", "../../core/withdrawal"},
+				{"../../core/shard/...", "../../core/hub", "../../core/lateness", "../../core/raftgroup", "../../core/recreation", "../../core/withdrawal", "../../core/balancing"},
 				{"../sim"},
 			} {
 				arguments := []string{"test", "-overlay", overlayPath, "-vet=off", "-failfast", "-timeout", "30m", "-run", scenarioTestPattern}

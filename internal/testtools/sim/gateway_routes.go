@@ -9,13 +9,13 @@ import (
 )
 
 const (
-	// routesRetryDelay follows a call of GetRoutes to a gateway that is down.
+	// routesRetryDelay follows a call of GetGatewayRoutes to a gateway that is down.
 	routesRetryDelay = 250 * time.Millisecond
 	// handshakeCost is what a new connection costs a gateway.
 	handshakeCost = 3 * time.Millisecond
 )
 
-// routedClient is an SDK client that follows GetRoutes. It does not repeat the requests of a stalled gateway.
+// routedClient is an SDK client that follows GetGatewayRoutes. It does not repeat the requests of a stalled gateway.
 type routedClient struct {
 	s        *simulation
 	home     *region
@@ -53,7 +53,7 @@ func (c *routedClient) refreshRoutes() {
 		return
 	}
 	source.processor.addWork(s.now, 2*packetCost+unaryOperationCost)
-	answer := source.pacer.Routes.GetRoutes(c.clientID, s.now)
+	answer := source.pacer.Routes.GetGatewayRoutes(c.clientID, s.now)
 	c.routes = c.routes[:0]
 	for _, name := range answer.GetGateways() {
 		c.routes = append(c.routes, c.home.gateways[slices.IndexFunc(c.home.gateways, func(gateway *node) bool { return gateway.name == name })])

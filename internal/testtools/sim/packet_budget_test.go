@@ -61,15 +61,15 @@ func (r *scriptedRun) measurePacketRates(duration time.Duration, run func(time.D
 	return rates
 }
 
-// The budgets are up to a tenth above the figures in journal/fixed-cost.md. They omit the packets of clients.
+// The budgets are up to a tenth above the figures in journal/fixed-cost.md and gateway-routes.md. They omit the packets of clients.
 func TestPacketRatesStayWithinTheirBudgets(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		shardCount               int
 		idleBudgets, peakBudgets map[string]int
 	}{
-		"4 shards":  {4, map[string]int{"gateway": 20, "shard follower": 220, "shard leader": 365}, map[string]int{"shard follower": 500, "shard leader": 870}},
-		"32 shards": {32, map[string]int{"gateway": 20, "shard follower": 255, "shard leader": 420}, map[string]int{"shard follower": 560, "shard leader": 1000}},
+		"4 shards":  {4, map[string]int{"gateway": 26, "shard follower": 220, "shard leader": 365}, map[string]int{"shard follower": 500, "shard leader": 870}},
+		"32 shards": {32, map[string]int{"gateway": 33, "shard follower": 255, "shard leader": 420}, map[string]int{"shard follower": 560, "shard leader": 1000}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if test.shardCount > 4 {

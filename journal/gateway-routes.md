@@ -1,0 +1,79 @@
+# One gateway per client and shard
+
+## Problem
+
+The fleet had 0.85 to 0.91 on time. Any request could arrive at any gateway, so each leader exchanged a batch with all 17 per interval, [exhausted its host's CPU quota](stalls.md), and needed an interval of 10.5 ms.
+The gateways on busy hosts kept their clients too, unless they were among the quarter that could be [withdrawn](slow-gateways.md). The SDK's [sets](gateway-sets.md) had equal, fixed sizes, and each client compared two gateways' loads.
+
+Only separate one-core machines have these costs. The smallest cluster that shows them is the busiest region, here with 12 replica nodes and 21 gateways at 17,400 payments/s from 200 unary gRPC clients with TLS.
+A second region on three larger machines sent it the other 42,600 payments/s as postings. There were 2,000,000 accounts, and no run had a violation.
+
+**The set was noisy, and became more so:** the hosts took over 10% of a third of the gateways at first, and over 20% of half of them at the end. The generators had passed their test of timers, and up to three of six then lost
+more time than they used. So the variants alternated within a run, by the wall clock, and only the figures of one table compare. A share is that of the local payments, timed from their sending, as the mean of the windows.
+
+## Options
+
+The commit "Experiment: alternate how plain clients choose their gateways, and the nodes' intervals" has the code. Windows of 5 s, two or three each:
+
+| A client sends to | On time | p50, ms | Busy: leader, gateway |
+| --- | --- | --- | --- |
+| The least busy of three, among 17 gateways | 0.806 | 21.8 | 58%, 49% |
+| The same among 21 | 0.758 | 22.9 | 49%, 46% |
+| One of 21 | 0.818 | 22.2 | 55%, 43% |
+| **One per shard, from four sets of five** | 0.917 | 16.5 | 49%, 44% |
+
+Next, the gateways were ranked by their steal time in that run, to estimate what choosing few and quiet ones could gain. Reads' responses waited for up to 40 ms. Four windows each:
+
+| Gateways | On time | p50, ms | Late on the best five gateways |
+| --- | --- | --- | --- |
+| The best 10; 12; 15, for all shards | 0.783; 0.800; 0.844 | 20.8; 21.1; 20.4 | 5 to 15%; 5 to 10%; 5 to 7% |
+| The best 14, in two sets | 0.885 | 17.8 | 2 to 5% |
+| The best 12; 16, in four sets | 0.849; 0.915 | 17.3; 15.8 | 3 to 4%; about 1% |
+
+- **Wrong guess: a client that keeps to one gateway saves it a third of its packets,** since responses share them. It saved 8%.
+- **Wrong guess: fewer, busier gateways relieve the leaders.** They reach their own quota first.
+- **Wrong guess: a quiet machine stays quiet.** Two of the best 12 had 29 and 40% late four minutes later. So fixed sets lose most of what they gain, which is why the SDK's four sets had been worse than two.
+
+Not built, since each adds a machine's stalls and 2 to 5 ms to every payment: followers that gather their shard's batches, and gateways that pass requests to the right set.
+
+## Decision
+
+The sets need lengths that follow the machines, and one place that knows them all. Each gateway already reported to the coordinator's leader, which now answers with weights. `GetGatewayRoutes` turns those into one gateway
+per shard for one client, so a client in any language needs a hash and a list, and no policy. That deleted the SDK's comparisons of loads, its overflow between sets and its avoidance of slow gateways.
+
+| Question | Decision |
+| --- | --- |
+| What is a gateway's cost? | Its busy share, plus 5 times the share that it loses to its host or to stalls. Late payments were about 1.2 times the steal time, and the quota appears as steal time too. |
+| An integrating controller? | No. Clients that ignore the routes would wind it up. A weight is e^(-cost / 0.08) relative to the median, of a cost that is smoothed over 8 s, so a new leader needs no state. |
+| A gateway that starts is idle, and so looks best | Its cost starts at 0.8, and no weight exceeds twice the median. |
+| Route by the account's position on the line, instead of by a draw per client? | No. Loads would be exact, but each client would need every gateway, and its responses would share no packets. |
+| Push the routes? | No. A stream from a stalled gateway is silent, and JSON clients have none. Polls cost a gateway at most 40 calls a second, up to 400 clients each. |
+| An idle gateway | It now reports too, or it could not be told from a dead one. That raised its packets from 18 to between 24 and 30 a second. |
+
+Windows of 15 s, three each, from the three generators that lost the least:
+
+| | On time | p50 / p99, ms | Leader: busy, packets/s |
+| --- | --- | --- | --- |
+| The least busy of three gateways, with withdrawals | 0.892, 0.867, 0.887 | 20.5 / 54 | 58%, 3,760 |
+| Routes with equal weights | 0.902, 0.882, 0.854 | 18.0 / 90 | 51%, 2,770 |
+| **Routes with weights** | 0.925, 0.957, 0.962 | 16.8 / 55 | 52%, 2,960 |
+
+So neither half gains anything alone. The weights did not oscillate, and followed a host that became busy within one sample of 7 s. The factor of 5 and the scale of 0.08 are first guesses, which the noise did not allow to tune.
+
+### The intervals
+
+Eight windows of 5 s each, while the median gateway lost 11% of its core. The windows of one variant ranged over 0.15, so these show the costs and no winner.
+
+| Gateways' interval, round | On time | p50, ms | Leader busy |
+| --- | --- | --- | --- |
+| As they adapt: about 6.5 and 4 ms | 0.883 | 17.9 | 48% |
+| 8 and 6 ms | 0.878 | 19.7 | 40% |
+| 10.5 and 4 ms | 0.859 | 20.3 | 42% |
+| 5 and 5 ms | 0.858 | 17.8 | 47% |
+| The leader acts as if saturated | 0.854 | 20.0 | 40% |
+
+A leader's turns of over 4 ms used at most half, and mostly under a fifth, of that time on the CPU. So they are the host's, and on two of the leaders they came at one offset of each 100 ms. Its profile is flat.
+
+## What remains
+
+A client behind a load balancer cannot follow routes, and is as before. Withdrawals stay for it.
