@@ -77,3 +77,7 @@ A leader's turns of over 4 ms used at most half, and mostly under a fifth, of th
 ## What remains
 
 A client behind a load balancer cannot follow routes, and is as before. Withdrawals stay for it.
+
+## At full size
+
+Whether this holds with five regions, 40,000,000 accounts, each interface and the 120 machines of the target needs those machines.

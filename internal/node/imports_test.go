@@ -51,7 +51,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"storage/archive ledger/accounts",
 		"ledger/netchange",
 		"ledger/postings",
-		"cut pace stream storage lateness waitqueue walltime",
+		"balancing cut pace stream storage lateness waitqueue walltime",
 		"annotation api api/escrowdb/v1 codec config fairqueue flatjson hostname ids jsonerror legs money protoscan spreadsheet servertiming slab rawio timing token version wire",
 	} {
 		for name := range strings.FieldsSeq(names) {

@@ -14,6 +14,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/pace"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -68,6 +69,7 @@ func TestResultsWaitForTheBatchIntervalUnlessAllAreComplete(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backend := make(manualBackend, 1)
 		s := &service{
+			pacer:     new(pace.Pacer),
 			converter: NewConverter(newTestCluster(), 0), backend: backend, stopping: context.Background(), metrics: newRequestMetrics(),
 		}
 		stream := &singleBatchStream{

@@ -15,11 +15,13 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/core/pace"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 func newFixedService(stopping context.Context, code wire.Code) *service {
 	return &service{
+		pacer:     new(pace.Pacer),
 		converter: NewConverter(newTestCluster(), 0), backend: &fixedBackend{response: &wire.Response{Code: code}},
 		stopping: stopping, metrics: newRequestMetrics(),
 	}

@@ -28,6 +28,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/core/pace"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -244,7 +245,7 @@ func TestExecuteBoundsOperationsInFlight(t *testing.T) {
 		// synctest also fails the test if a goroutine of the stream outlives the cancellation.
 		synctest.Test(t, func(t *testing.T) {
 			backend := make(manualBackend, 100)
-			s := &service{converter: NewConverter(newTestCluster(),
+			s := &service{pacer: new(pace.Pacer), converter: NewConverter(newTestCluster(),
 				0), backend: backend, stopping: context.Background(), metrics: newRequestMetrics()}
 			ctx := context.WithValue(t.Context(), callOptionsKey{}, &callOptions{scope: config.ScopeWrite})
 			go func() { _ = s.Execute(endlessStream{ctx: ctx}) }()

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -102,6 +103,9 @@ type channelConnection chan *pb.Result
 
 func (c channelConnection) startOperation(_ *pb.Operation, _ string, done func(*pb.Result)) {
 	go func() { done(<-c) }()
+}
+func (c channelConnection) fetchRoutes(uint64) (*pb.GatewayRoutes, error) {
+	return nil, errors.ErrUnsupported
 }
 func (c channelConnection) closeConnection() { close(c) }
 

@@ -407,11 +407,12 @@ func (s *http2Session) receiveResponsePart(streamID uint32, fields []hpack.Heade
 		return
 	}
 	call.fields, call.body = append(call.fields, fields...), append(call.body, data...)
-	if len(call.body) > maxResponseSize {
+	switch {
+	case len(call.body) > maxResponseSize:
 		call.finishCall(newErrorResult(codes.Internal, fmt.Errorf("response exceeds %d bytes", maxResponseSize)))
-	} else if hasEnded && call.operation == nil {
+	case hasEnded && call.operation == nil:
 		call.finishCall(nil)
-	} else if hasEnded {
+	case hasEnded:
 		result := s.codec.decodeResponse(call.fields, call.body, call.operation.GetGetAccount() != nil)
 		call.finishCall(addTiming(result, findHeaderValue(call.fields, servertiming.Header), call.sendDelay))
 	}

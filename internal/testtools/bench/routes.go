@@ -81,7 +81,9 @@ func (f *routeFollower) refreshRoutes(source *unaryNode) time.Duration {
 	return time.Duration(answer.GetRefreshMs()) * time.Millisecond
 }
 
-func formatRoutesPath(clientID uint64) string { return fmt.Sprint("gateway-routes?client_id=", clientID) }
+func formatRoutesPath(clientID uint64) string {
+	return fmt.Sprint("gateway-routes?client_id=", clientID)
+}
 
 func parseJSONRoutes(content []byte) (*pb.GatewayRoutes, error) {
 	routes := new(pb.GatewayRoutes)
