@@ -4932,6 +4932,106 @@ func (x *GetStatusRequest) GetHotAccountCount() uint32 {
 	return 0
 }
 
+type GetGatewayRoutesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number that the client keeps for its lifetime. Clients with the same number get the same gateways.
+	ClientId      uint64 `protobuf:"varint,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGatewayRoutesRequest) Reset() {
+	*x = GetGatewayRoutesRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGatewayRoutesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGatewayRoutesRequest) ProtoMessage() {}
+
+func (x *GetGatewayRoutesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGatewayRoutesRequest.ProtoReflect.Descriptor instead.
+func (*GetGatewayRoutesRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *GetGatewayRoutesRequest) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
+}
+
+type GatewayRoutes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names from NodeStatus.nodes, or none in a region without gateways. An account's index is the high 64 bits of XXH64(account ID, seed 0)
+	// times the length of this list.
+	Gateways []string `protobuf:"bytes,1,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// When to ask again. A gateway that is among the routes has the current ones.
+	RefreshMs     uint32 `protobuf:"varint,2,opt,name=refresh_ms,json=refreshMs,proto3" json:"refresh_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayRoutes) Reset() {
+	*x = GatewayRoutes{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayRoutes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayRoutes) ProtoMessage() {}
+
+func (x *GatewayRoutes) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayRoutes.ProtoReflect.Descriptor instead.
+func (*GatewayRoutes) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *GatewayRoutes) GetGateways() []string {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *GatewayRoutes) GetRefreshMs() uint32 {
+	if x != nil {
+		return x.RefreshMs
+	}
+	return 0
+}
+
 // An account that is debited often.
 type HotAccount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4944,7 +5044,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4956,7 +5056,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4969,7 +5069,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *HotAccount) GetId() string {
@@ -5024,7 +5124,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5036,7 +5136,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5049,7 +5149,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReplicaStatus) GetGroup() string {
@@ -5198,7 +5298,7 @@ type RetirementStatus struct {
 
 func (x *RetirementStatus) Reset() {
 	*x = RetirementStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5210,7 +5310,7 @@ func (x *RetirementStatus) String() string {
 func (*RetirementStatus) ProtoMessage() {}
 
 func (x *RetirementStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5223,7 +5323,7 @@ func (x *RetirementStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirementStatus.ProtoReflect.Descriptor instead.
 func (*RetirementStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RetirementStatus) GetLifecycleVersion() uint32 {
@@ -5318,7 +5418,7 @@ type PeerRegionStatus struct {
 
 func (x *PeerRegionStatus) Reset() {
 	*x = PeerRegionStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5430,7 @@ func (x *PeerRegionStatus) String() string {
 func (*PeerRegionStatus) ProtoMessage() {}
 
 func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5443,7 @@ func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRegionStatus.ProtoReflect.Descriptor instead.
 func (*PeerRegionStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PeerRegionStatus) GetRegion() string {
@@ -5403,7 +5503,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5415,7 +5515,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5428,7 +5528,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 type Configuration struct {
@@ -5441,7 +5541,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5453,7 +5553,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5466,7 +5566,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Configuration) GetContent() string {
@@ -5484,7 +5584,7 @@ type ApplyConfigurationResponse struct {
 
 func (x *ApplyConfigurationResponse) Reset() {
 	*x = ApplyConfigurationResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5496,7 +5596,7 @@ func (x *ApplyConfigurationResponse) String() string {
 func (*ApplyConfigurationResponse) ProtoMessage() {}
 
 func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5509,7 +5609,7 @@ func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 type ListConfigurationChangesRequest struct {
@@ -5522,7 +5622,7 @@ type ListConfigurationChangesRequest struct {
 
 func (x *ListConfigurationChangesRequest) Reset() {
 	*x = ListConfigurationChangesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5534,7 +5634,7 @@ func (x *ListConfigurationChangesRequest) String() string {
 func (*ListConfigurationChangesRequest) ProtoMessage() {}
 
 func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5547,7 +5647,7 @@ func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListConfigurationChangesRequest) GetPageToken() string {
@@ -5573,7 +5673,7 @@ type ConfigurationChange struct {
 
 func (x *ConfigurationChange) Reset() {
 	*x = ConfigurationChange{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5585,7 +5685,7 @@ func (x *ConfigurationChange) String() string {
 func (*ConfigurationChange) ProtoMessage() {}
 
 func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5598,7 +5698,7 @@ func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
 func (*ConfigurationChange) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ConfigurationChange) GetVersion() uint64 {
@@ -5648,7 +5748,7 @@ type ListConfigurationChangesResponse struct {
 
 func (x *ListConfigurationChangesResponse) Reset() {
 	*x = ListConfigurationChangesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5660,7 +5760,7 @@ func (x *ListConfigurationChangesResponse) String() string {
 func (*ListConfigurationChangesResponse) ProtoMessage() {}
 
 func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5673,7 +5773,7 @@ func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListConfigurationChangesResponse) GetChanges() []*ConfigurationChange {
@@ -5724,7 +5824,7 @@ type AnsweredWrite struct {
 
 func (x *AnsweredWrite) Reset() {
 	*x = AnsweredWrite{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5736,7 +5836,7 @@ func (x *AnsweredWrite) String() string {
 func (*AnsweredWrite) ProtoMessage() {}
 
 func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5749,7 +5849,7 @@ func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnsweredWrite.ProtoReflect.Descriptor instead.
 func (*AnsweredWrite) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AnsweredWrite) GetRequest() *Operation {
@@ -5841,7 +5941,7 @@ type ShareForwarding struct {
 
 func (x *ShareForwarding) Reset() {
 	*x = ShareForwarding{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5853,7 +5953,7 @@ func (x *ShareForwarding) String() string {
 func (*ShareForwarding) ProtoMessage() {}
 
 func (x *ShareForwarding) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5866,7 +5966,7 @@ func (x *ShareForwarding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareForwarding.ProtoReflect.Descriptor instead.
 func (*ShareForwarding) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ShareForwarding) GetExceptAccountIds() []string {
@@ -5892,7 +5992,7 @@ type PayerAmounts struct {
 
 func (x *PayerAmounts) Reset() {
 	*x = PayerAmounts{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5904,7 +6004,7 @@ func (x *PayerAmounts) String() string {
 func (*PayerAmounts) ProtoMessage() {}
 
 func (x *PayerAmounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5917,7 +6017,7 @@ func (x *PayerAmounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayerAmounts.ProtoReflect.Descriptor instead.
 func (*PayerAmounts) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PayerAmounts) GetByPayer() map[string]int64 {
@@ -5938,7 +6038,7 @@ type ReplayedRegions struct {
 
 func (x *ReplayedRegions) Reset() {
 	*x = ReplayedRegions{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5950,7 +6050,7 @@ func (x *ReplayedRegions) String() string {
 func (*ReplayedRegions) ProtoMessage() {}
 
 func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5963,7 +6063,7 @@ func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayedRegions.ProtoReflect.Descriptor instead.
 func (*ReplayedRegions) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReplayedRegions) GetNames() []string {
@@ -6006,7 +6106,7 @@ type HoldSettlement struct {
 
 func (x *HoldSettlement) Reset() {
 	*x = HoldSettlement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6018,7 +6118,7 @@ func (x *HoldSettlement) String() string {
 func (*HoldSettlement) ProtoMessage() {}
 
 func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6031,7 +6131,7 @@ func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldSettlement.ProtoReflect.Descriptor instead.
 func (*HoldSettlement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *HoldSettlement) GetCaptured() int64 {
@@ -6107,7 +6207,7 @@ type AdjustedHold struct {
 
 func (x *AdjustedHold) Reset() {
 	*x = AdjustedHold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6119,7 +6219,7 @@ func (x *AdjustedHold) String() string {
 func (*AdjustedHold) ProtoMessage() {}
 
 func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6132,7 +6232,7 @@ func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustedHold.ProtoReflect.Descriptor instead.
 func (*AdjustedHold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *AdjustedHold) GetAmount() int64 {
@@ -6173,7 +6273,7 @@ type ReplayWritesRequest struct {
 
 func (x *ReplayWritesRequest) Reset() {
 	*x = ReplayWritesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6185,7 +6285,7 @@ func (x *ReplayWritesRequest) String() string {
 func (*ReplayWritesRequest) ProtoMessage() {}
 
 func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6198,7 +6298,7 @@ func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
 func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
@@ -6235,7 +6335,7 @@ type ReplayResult struct {
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6247,7 +6347,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6260,7 +6360,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReplayResult) GetOutcome() ReplayOutcome {
@@ -6343,7 +6443,7 @@ type UnpaidAdvanceList struct {
 
 func (x *UnpaidAdvanceList) Reset() {
 	*x = UnpaidAdvanceList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6355,7 +6455,7 @@ func (x *UnpaidAdvanceList) String() string {
 func (*UnpaidAdvanceList) ProtoMessage() {}
 
 func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6368,7 +6468,7 @@ func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvanceList.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvanceList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *UnpaidAdvanceList) GetAdvances() []*UnpaidAdvance {
@@ -6391,7 +6491,7 @@ type UnpaidAdvance struct {
 
 func (x *UnpaidAdvance) Reset() {
 	*x = UnpaidAdvance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6403,7 +6503,7 @@ func (x *UnpaidAdvance) String() string {
 func (*UnpaidAdvance) ProtoMessage() {}
 
 func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6416,7 +6516,7 @@ func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvance.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *UnpaidAdvance) GetAccountId() string {
@@ -6449,7 +6549,7 @@ type PeriodDigestList struct {
 
 func (x *PeriodDigestList) Reset() {
 	*x = PeriodDigestList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6461,7 +6561,7 @@ func (x *PeriodDigestList) String() string {
 func (*PeriodDigestList) ProtoMessage() {}
 
 func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6474,7 +6574,7 @@ func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigestList.ProtoReflect.Descriptor instead.
 func (*PeriodDigestList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *PeriodDigestList) GetDigests() []*PeriodDigest {
@@ -6499,7 +6599,7 @@ type PeriodDigest struct {
 
 func (x *PeriodDigest) Reset() {
 	*x = PeriodDigest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6511,7 +6611,7 @@ func (x *PeriodDigest) String() string {
 func (*PeriodDigest) ProtoMessage() {}
 
 func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6524,7 +6624,7 @@ func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigest.ProtoReflect.Descriptor instead.
 func (*PeriodDigest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *PeriodDigest) GetAfter() uint64 {
@@ -6565,7 +6665,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6577,7 +6677,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6590,7 +6690,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -6616,7 +6716,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6628,7 +6728,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6641,7 +6741,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -6697,7 +6797,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6709,7 +6809,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6722,7 +6822,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -6771,7 +6871,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6783,7 +6883,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6796,7 +6896,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -6837,7 +6937,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6849,7 +6949,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6862,7 +6962,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -6953,7 +7053,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6965,7 +7065,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6978,7 +7078,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -7187,7 +7287,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7199,7 +7299,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7212,7 +7312,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -7496,7 +7596,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7508,7 +7608,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7521,7 +7621,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -7568,7 +7668,7 @@ type ErrorDetails struct {
 
 func (x *ErrorDetails) Reset() {
 	*x = ErrorDetails{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7580,7 +7680,7 @@ func (x *ErrorDetails) String() string {
 func (*ErrorDetails) ProtoMessage() {}
 
 func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7593,7 +7693,7 @@ func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetails.ProtoReflect.Descriptor instead.
 func (*ErrorDetails) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ErrorDetails) GetCause() ErrorCause {
@@ -7639,7 +7739,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7651,7 +7751,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7664,7 +7764,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{82}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -7713,7 +7813,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7725,7 +7825,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7738,7 +7838,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{83}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -7852,7 +7952,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7864,7 +7964,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7877,7 +7977,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{84}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Timing) GetNode() string {
@@ -7960,7 +8060,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7972,7 +8072,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7985,7 +8085,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{85}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -8576,7 +8676,13 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x05_timeB\b\n" +
 	"\x06_final\">\n" +
 	"\x10GetStatusRequest\x12*\n" +
-	"\x11hot_account_count\x18\x01 \x01(\rR\x0fhotAccountCount\"H\n" +
+	"\x11hot_account_count\x18\x01 \x01(\rR\x0fhotAccountCount\"6\n" +
+	"\x17GetGatewayRoutesRequest\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\x04R\bclientId\"J\n" +
+	"\rGatewayRoutes\x12\x1a\n" +
+	"\bgateways\x18\x01 \x03(\tR\bgateways\x12\x1d\n" +
+	"\n" +
+	"refresh_ms\x18\x02 \x01(\rR\trefreshMs\"H\n" +
 	"\n" +
 	"HotAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
@@ -8959,7 +9065,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10last_admin_token\x10\x05\x12\x15\n" +
 	"\x11concurrent_change\x10\x06\x12\x0f\n" +
 	"\vfile_locked\x10\a\x12\x12\n" +
-	"\x0enot_replicated\x10\x0f2\x8e\x1f\n" +
+	"\x0enot_replicated\x10\x0f2\x80 \n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -8994,7 +9100,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10SetPlacementHint\x12\x1a.escrowdb.v1.PlacementHint\x1a\x1a.escrowdb.v1.PlacementHint\"4\x82\xd3\xe4\x93\x02.:\x01*\")/v1/accounts/{account_id}/placement-hints\x12O\n" +
 	"\bGetAudit\x12\x1c.escrowdb.v1.GetAuditRequest\x1a\x12.escrowdb.v1.Audit\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/audit\x12W\n" +
 	"\tGetStatus\x12\x1d.escrowdb.v1.GetStatusRequest\x1a\x17.escrowdb.v1.NodeStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
-	"/v1/status\x12o\n" +
+	"/v1/status\x12p\n" +
+	"\x10GetGatewayRoutes\x12$.escrowdb.v1.GetGatewayRoutesRequest\x1a\x1a.escrowdb.v1.GatewayRoutes\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/gateway-routes\x12o\n" +
 	"\x10GetConfiguration\x12$.escrowdb.v1.GetConfigurationRequest\x1a\x1a.escrowdb.v1.Configuration\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/configuration\x12w\n" +
 	"\x12ApplyConfiguration\x12\x1a.escrowdb.v1.Configuration\x1a'.escrowdb.v1.ApplyConfigurationResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/configuration\x12\x9a\x01\n" +
 	"\x18ListConfigurationChanges\x12,.escrowdb.v1.ListConfigurationChangesRequest\x1a-.escrowdb.v1.ListConfigurationChangesResponse\"!\x82\xd3\xe4\x93\x02\x1b\x12\x19/v1/configuration/changes\x12q\n" +
@@ -9016,7 +9123,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 109)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 111)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -9077,179 +9184,181 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*CurrencyTotal)(nil),                    // 56: escrowdb.v1.CurrencyTotal
 	(*Audit)(nil),                            // 57: escrowdb.v1.Audit
 	(*GetStatusRequest)(nil),                 // 58: escrowdb.v1.GetStatusRequest
-	(*HotAccount)(nil),                       // 59: escrowdb.v1.HotAccount
-	(*ReplicaStatus)(nil),                    // 60: escrowdb.v1.ReplicaStatus
-	(*RetirementStatus)(nil),                 // 61: escrowdb.v1.RetirementStatus
-	(*PeerRegionStatus)(nil),                 // 62: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),          // 63: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),                    // 64: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil),       // 65: escrowdb.v1.ApplyConfigurationResponse
-	(*ListConfigurationChangesRequest)(nil),  // 66: escrowdb.v1.ListConfigurationChangesRequest
-	(*ConfigurationChange)(nil),              // 67: escrowdb.v1.ConfigurationChange
-	(*ListConfigurationChangesResponse)(nil), // 68: escrowdb.v1.ListConfigurationChangesResponse
-	(*AnsweredWrite)(nil),                    // 69: escrowdb.v1.AnsweredWrite
-	(*ShareForwarding)(nil),                  // 70: escrowdb.v1.ShareForwarding
-	(*PayerAmounts)(nil),                     // 71: escrowdb.v1.PayerAmounts
-	(*ReplayedRegions)(nil),                  // 72: escrowdb.v1.ReplayedRegions
-	(*HoldSettlement)(nil),                   // 73: escrowdb.v1.HoldSettlement
-	(*AdjustedHold)(nil),                     // 74: escrowdb.v1.AdjustedHold
-	(*ReplayWritesRequest)(nil),              // 75: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 76: escrowdb.v1.ReplayResult
-	(*UnpaidAdvanceList)(nil),                // 77: escrowdb.v1.UnpaidAdvanceList
-	(*UnpaidAdvance)(nil),                    // 78: escrowdb.v1.UnpaidAdvance
-	(*PeriodDigestList)(nil),                 // 79: escrowdb.v1.PeriodDigestList
-	(*PeriodDigest)(nil),                     // 80: escrowdb.v1.PeriodDigest
-	(*ReplayWritesResponse)(nil),             // 81: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 82: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 83: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 84: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 85: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 86: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 87: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 88: escrowdb.v1.OperationBatch
-	(*ErrorDetails)(nil),                     // 89: escrowdb.v1.ErrorDetails
-	(*OperationError)(nil),                   // 90: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 91: escrowdb.v1.Result
-	(*Timing)(nil),                           // 92: escrowdb.v1.Timing
-	(*ResultBatch)(nil),                      // 93: escrowdb.v1.ResultBatch
-	nil,                                      // 94: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 95: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 96: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 97: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 98: escrowdb.v1.CreateTransactionRequest.MetadataEntry
-	nil,                                      // 99: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 100: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 101: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 102: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 103: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 104: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 105: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 106: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 107: escrowdb.v1.CloseAccountRequest.MetadataEntry
-	nil,                                      // 108: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 109: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 110: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 111: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 112: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 113: escrowdb.v1.PayerAmounts.ByPayerEntry
-	nil,                                      // 114: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 115: escrowdb.v1.NodeStatus.CountersEntry
-	nil,                                      // 116: escrowdb.v1.NodeStatus.RegionStatesEntry
-	(*durationpb.Duration)(nil),              // 117: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 118: google.protobuf.Timestamp
+	(*GetGatewayRoutesRequest)(nil),          // 59: escrowdb.v1.GetGatewayRoutesRequest
+	(*GatewayRoutes)(nil),                    // 60: escrowdb.v1.GatewayRoutes
+	(*HotAccount)(nil),                       // 61: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),                    // 62: escrowdb.v1.ReplicaStatus
+	(*RetirementStatus)(nil),                 // 63: escrowdb.v1.RetirementStatus
+	(*PeerRegionStatus)(nil),                 // 64: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),          // 65: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),                    // 66: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil),       // 67: escrowdb.v1.ApplyConfigurationResponse
+	(*ListConfigurationChangesRequest)(nil),  // 68: escrowdb.v1.ListConfigurationChangesRequest
+	(*ConfigurationChange)(nil),              // 69: escrowdb.v1.ConfigurationChange
+	(*ListConfigurationChangesResponse)(nil), // 70: escrowdb.v1.ListConfigurationChangesResponse
+	(*AnsweredWrite)(nil),                    // 71: escrowdb.v1.AnsweredWrite
+	(*ShareForwarding)(nil),                  // 72: escrowdb.v1.ShareForwarding
+	(*PayerAmounts)(nil),                     // 73: escrowdb.v1.PayerAmounts
+	(*ReplayedRegions)(nil),                  // 74: escrowdb.v1.ReplayedRegions
+	(*HoldSettlement)(nil),                   // 75: escrowdb.v1.HoldSettlement
+	(*AdjustedHold)(nil),                     // 76: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 77: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 78: escrowdb.v1.ReplayResult
+	(*UnpaidAdvanceList)(nil),                // 79: escrowdb.v1.UnpaidAdvanceList
+	(*UnpaidAdvance)(nil),                    // 80: escrowdb.v1.UnpaidAdvance
+	(*PeriodDigestList)(nil),                 // 81: escrowdb.v1.PeriodDigestList
+	(*PeriodDigest)(nil),                     // 82: escrowdb.v1.PeriodDigest
+	(*ReplayWritesResponse)(nil),             // 83: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 84: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 85: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 86: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 87: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 88: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 89: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 90: escrowdb.v1.OperationBatch
+	(*ErrorDetails)(nil),                     // 91: escrowdb.v1.ErrorDetails
+	(*OperationError)(nil),                   // 92: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 93: escrowdb.v1.Result
+	(*Timing)(nil),                           // 94: escrowdb.v1.Timing
+	(*ResultBatch)(nil),                      // 95: escrowdb.v1.ResultBatch
+	nil,                                      // 96: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 97: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 98: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 99: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 100: escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	nil,                                      // 101: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 102: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 103: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 104: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 105: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 106: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 107: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 108: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 109: escrowdb.v1.CloseAccountRequest.MetadataEntry
+	nil,                                      // 110: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 111: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 112: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 113: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 114: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 115: escrowdb.v1.PayerAmounts.ByPayerEntry
+	nil,                                      // 116: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 117: escrowdb.v1.NodeStatus.CountersEntry
+	nil,                                      // 118: escrowdb.v1.NodeStatus.RegionStatesEntry
+	(*durationpb.Duration)(nil),              // 119: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 120: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	94,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	96,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
 	3,   // 1: escrowdb.v1.CreateAccountRequest.durability:type_name -> escrowdb.v1.Durability
-	95,  // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	97,  // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
 	3,   // 3: escrowdb.v1.DepositRequest.durability:type_name -> escrowdb.v1.Durability
-	96,  // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	98,  // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	3,   // 5: escrowdb.v1.WithdrawRequest.durability:type_name -> escrowdb.v1.Durability
 	11,  // 6: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	97,  // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	99,  // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
 	3,   // 8: escrowdb.v1.TransferRequest.durability:type_name -> escrowdb.v1.Durability
 	13,  // 9: escrowdb.v1.CreateTransactionRequest.legs:type_name -> escrowdb.v1.Leg
-	98,  // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	100, // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
 	3,   // 11: escrowdb.v1.CreateTransactionRequest.durability:type_name -> escrowdb.v1.Durability
 	15,  // 12: escrowdb.v1.Transaction.legs:type_name -> escrowdb.v1.LegOutcome
-	117, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	99,  // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	119, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	101, // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
 	3,   // 15: escrowdb.v1.CreateHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	117, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	100, // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	119, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	102, // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
 	3,   // 18: escrowdb.v1.AdjustHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	101, // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	103, // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
 	11,  // 20: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
 	3,   // 21: escrowdb.v1.CaptureHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	102, // 22: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	104, // 22: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
 	3,   // 23: escrowdb.v1.VoidHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	103, // 24: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	105, // 24: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
 	3,   // 25: escrowdb.v1.RefundRequest.durability:type_name -> escrowdb.v1.Durability
-	104, // 26: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	106, // 26: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
 	3,   // 27: escrowdb.v1.FreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	105, // 28: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	107, // 28: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
 	3,   // 29: escrowdb.v1.UnfreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	106, // 30: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	108, // 30: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
 	3,   // 31: escrowdb.v1.SetRightsRegionsRequest.durability:type_name -> escrowdb.v1.Durability
-	107, // 32: escrowdb.v1.CloseAccountRequest.metadata:type_name -> escrowdb.v1.CloseAccountRequest.MetadataEntry
+	109, // 32: escrowdb.v1.CloseAccountRequest.metadata:type_name -> escrowdb.v1.CloseAccountRequest.MetadataEntry
 	3,   // 33: escrowdb.v1.CloseAccountRequest.durability:type_name -> escrowdb.v1.Durability
 	0,   // 34: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,   // 35: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
 	26,  // 36: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
 	16,  // 37: escrowdb.v1.WriteResponse.transaction:type_name -> escrowdb.v1.Transaction
 	4,   // 38: escrowdb.v1.GetAccountRequest.consistency:type_name -> escrowdb.v1.Consistency
-	108, // 39: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	109, // 40: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	110, // 39: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	111, // 40: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
 	31,  // 41: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
 	54,  // 42: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
 	30,  // 43: escrowdb.v1.Account.closure:type_name -> escrowdb.v1.Closure
-	118, // 44: escrowdb.v1.Closure.time:type_name -> google.protobuf.Timestamp
+	120, // 44: escrowdb.v1.Closure.time:type_name -> google.protobuf.Timestamp
 	26,  // 45: escrowdb.v1.Closure.regions:type_name -> escrowdb.v1.RegionProgress
-	118, // 46: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	120, // 46: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
 	29,  // 47: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,   // 48: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,   // 49: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,   // 50: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	11,  // 51: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	118, // 52: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	110, // 53: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	118, // 54: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	120, // 52: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	112, // 53: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	120, // 54: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
 	16,  // 55: escrowdb.v1.Payment.transaction:type_name -> escrowdb.v1.Transaction
 	35,  // 56: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
 	41,  // 57: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
 	5,   // 58: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	118, // 59: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	118, // 60: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	111, // 61: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	118, // 62: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	118, // 63: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	118, // 64: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	118, // 65: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	120, // 59: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	120, // 60: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	113, // 61: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	120, // 62: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	120, // 63: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	120, // 64: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	120, // 65: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
 	52,  // 66: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	118, // 67: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	118, // 68: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	118, // 69: escrowdb.v1.ListAccountsRequest.time:type_name -> google.protobuf.Timestamp
+	120, // 67: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	120, // 68: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	120, // 69: escrowdb.v1.ListAccountsRequest.time:type_name -> google.protobuf.Timestamp
 	47,  // 70: escrowdb.v1.ListAccountsResponse.accounts:type_name -> escrowdb.v1.AccountBalance
-	118, // 71: escrowdb.v1.ListAccountsResponse.time:type_name -> google.protobuf.Timestamp
-	118, // 72: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	120, // 71: escrowdb.v1.ListAccountsResponse.time:type_name -> google.protobuf.Timestamp
+	120, // 72: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
 	35,  // 73: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	118, // 74: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	120, // 74: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,   // 75: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	11,  // 76: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	112, // 77: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	114, // 77: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
 	52,  // 78: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	118, // 79: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	120, // 79: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
 	56,  // 80: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	118, // 81: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
-	61,  // 82: escrowdb.v1.ReplicaStatus.retirement:type_name -> escrowdb.v1.RetirementStatus
-	118, // 83: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
-	67,  // 84: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	87,  // 85: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	120, // 81: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	63,  // 82: escrowdb.v1.ReplicaStatus.retirement:type_name -> escrowdb.v1.RetirementStatus
+	120, // 83: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	69,  // 84: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
+	89,  // 85: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
 	27,  // 86: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	74,  // 87: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	73,  // 88: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	72,  // 89: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	71,  // 90: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
-	70,  // 91: escrowdb.v1.AnsweredWrite.share_forwarding:type_name -> escrowdb.v1.ShareForwarding
-	113, // 92: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
+	76,  // 87: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	75,  // 88: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	74,  // 89: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	73,  // 90: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
+	72,  // 91: escrowdb.v1.AnsweredWrite.share_forwarding:type_name -> escrowdb.v1.ShareForwarding
+	115, // 92: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
 	5,   // 93: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	117, // 94: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
-	69,  // 95: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	119, // 94: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	71,  // 95: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
 	6,   // 96: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
 	27,  // 97: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
-	79,  // 98: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	77,  // 99: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	78,  // 100: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
-	80,  // 101: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
-	76,  // 102: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	114, // 103: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	60,  // 104: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	62,  // 105: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	115, // 106: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	84,  // 107: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	59,  // 108: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	85,  // 109: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	116, // 110: escrowdb.v1.NodeStatus.region_states:type_name -> escrowdb.v1.NodeStatus.RegionStatesEntry
+	81,  // 98: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	79,  // 99: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	80,  // 100: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
+	82,  // 101: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
+	78,  // 102: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	116, // 103: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	62,  // 104: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	64,  // 105: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	117, // 106: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	86,  // 107: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	61,  // 108: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	87,  // 109: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	118, // 110: escrowdb.v1.NodeStatus.region_states:type_name -> escrowdb.v1.NodeStatus.RegionStatesEntry
 	8,   // 111: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
 	9,   // 112: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
 	10,  // 113: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
@@ -9266,15 +9375,15 @@ var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	24,  // 124: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
 	14,  // 125: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
 	25,  // 126: escrowdb.v1.Operation.close_account:type_name -> escrowdb.v1.CloseAccountRequest
-	87,  // 127: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	89,  // 127: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
 	7,   // 128: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
-	89,  // 129: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
+	91,  // 129: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
 	27,  // 130: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
 	29,  // 131: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
 	35,  // 132: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	90,  // 133: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	92,  // 134: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
-	91,  // 135: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	92,  // 133: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	94,  // 134: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
+	93,  // 135: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
 	8,   // 136: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
 	28,  // 137: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
 	32,  // 138: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
@@ -9303,48 +9412,50 @@ var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	54,  // 161: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
 	55,  // 162: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
 	58,  // 163: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	63,  // 164: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	64,  // 165: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	66,  // 166: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	75,  // 167: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	82,  // 168: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	88,  // 169: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	27,  // 170: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	29,  // 171: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	33,  // 172: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	27,  // 173: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	27,  // 174: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	27,  // 175: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	27,  // 176: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
-	27,  // 177: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	27,  // 178: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	27,  // 179: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	27,  // 180: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	41,  // 181: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	39,  // 182: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	27,  // 183: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	27,  // 184: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	27,  // 185: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	27,  // 186: escrowdb.v1.Ledger.CloseAccount:output_type -> escrowdb.v1.WriteResponse
-	43,  // 187: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	45,  // 188: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	48,  // 189: escrowdb.v1.Ledger.ListAccounts:output_type -> escrowdb.v1.ListAccountsResponse
-	50,  // 190: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	35,  // 191: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	37,  // 192: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	53,  // 193: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	27,  // 194: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	54,  // 195: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	57,  // 196: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	86,  // 197: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	64,  // 198: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	65,  // 199: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	68,  // 200: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	81,  // 201: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	83,  // 202: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	93,  // 203: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	170, // [170:204] is the sub-list for method output_type
-	136, // [136:170] is the sub-list for method input_type
+	59,  // 164: escrowdb.v1.Ledger.GetGatewayRoutes:input_type -> escrowdb.v1.GetGatewayRoutesRequest
+	65,  // 165: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	66,  // 166: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	68,  // 167: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	77,  // 168: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	84,  // 169: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	90,  // 170: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	27,  // 171: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	29,  // 172: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	33,  // 173: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	27,  // 174: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	27,  // 175: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	27,  // 176: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	27,  // 177: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
+	27,  // 178: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 179: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 180: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 181: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	41,  // 182: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	39,  // 183: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	27,  // 184: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	27,  // 185: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	27,  // 186: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	27,  // 187: escrowdb.v1.Ledger.CloseAccount:output_type -> escrowdb.v1.WriteResponse
+	43,  // 188: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	45,  // 189: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	48,  // 190: escrowdb.v1.Ledger.ListAccounts:output_type -> escrowdb.v1.ListAccountsResponse
+	50,  // 191: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	35,  // 192: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	37,  // 193: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	53,  // 194: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	27,  // 195: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	54,  // 196: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	57,  // 197: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	88,  // 198: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	60,  // 199: escrowdb.v1.Ledger.GetGatewayRoutes:output_type -> escrowdb.v1.GatewayRoutes
+	66,  // 200: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	67,  // 201: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	70,  // 202: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	83,  // 203: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	85,  // 204: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	95,  // 205: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	171, // [171:206] is the sub-list for method output_type
+	136, // [136:171] is the sub-list for method input_type
 	136, // [136:136] is the sub-list for extension type_name
 	136, // [136:136] is the sub-list for extension extendee
 	0,   // [0:136] is the sub-list for field type_name
@@ -9366,11 +9477,11 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[68].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[74].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[79].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[63].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[70].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[76].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[81].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -9388,8 +9499,8 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_CreateTransaction)(nil),
 		(*Operation_CloseAccount)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[82].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[83].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[84].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[85].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -9401,7 +9512,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   109,
+			NumMessages:   111,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

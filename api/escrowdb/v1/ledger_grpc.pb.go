@@ -47,6 +47,7 @@ const (
 	Ledger_SetPlacementHint_FullMethodName         = "/escrowdb.v1.Ledger/SetPlacementHint"
 	Ledger_GetAudit_FullMethodName                 = "/escrowdb.v1.Ledger/GetAudit"
 	Ledger_GetStatus_FullMethodName                = "/escrowdb.v1.Ledger/GetStatus"
+	Ledger_GetGatewayRoutes_FullMethodName         = "/escrowdb.v1.Ledger/GetGatewayRoutes"
 	Ledger_GetConfiguration_FullMethodName         = "/escrowdb.v1.Ledger/GetConfiguration"
 	Ledger_ApplyConfiguration_FullMethodName       = "/escrowdb.v1.Ledger/ApplyConfiguration"
 	Ledger_ListConfigurationChanges_FullMethodName = "/escrowdb.v1.Ledger/ListConfigurationChanges"
@@ -123,6 +124,8 @@ type LedgerClient interface {
 	GetAudit(ctx context.Context, in *GetAuditRequest, opts ...grpc.CallOption) (*Audit, error)
 	// Describes the node that answers.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
+	// Tells a client which gateway to use for which accounts. Any gateway serves any request, but these answer sooner and cost less.
+	GetGatewayRoutes(ctx context.Context, in *GetGatewayRoutesRequest, opts ...grpc.CallOption) (*GatewayRoutes, error)
 	// Returns the configuration that the answering node runs. Needs the admin scope.
 	GetConfiguration(ctx context.Context, in *GetConfigurationRequest, opts ...grpc.CallOption) (*Configuration, error)
 	// Merges an edited configuration into that of the answering node, which spreads it. Needs the admin scope.
@@ -425,6 +428,16 @@ func (c *ledgerClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts
 	return out, nil
 }
 
+func (c *ledgerClient) GetGatewayRoutes(ctx context.Context, in *GetGatewayRoutesRequest, opts ...grpc.CallOption) (*GatewayRoutes, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GatewayRoutes)
+	err := c.cc.Invoke(ctx, Ledger_GetGatewayRoutes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) GetConfiguration(ctx context.Context, in *GetConfigurationRequest, opts ...grpc.CallOption) (*Configuration, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Configuration)
@@ -556,6 +569,8 @@ type LedgerServer interface {
 	GetAudit(context.Context, *GetAuditRequest) (*Audit, error)
 	// Describes the node that answers.
 	GetStatus(context.Context, *GetStatusRequest) (*NodeStatus, error)
+	// Tells a client which gateway to use for which accounts. Any gateway serves any request, but these answer sooner and cost less.
+	GetGatewayRoutes(context.Context, *GetGatewayRoutesRequest) (*GatewayRoutes, error)
 	// Returns the configuration that the answering node runs. Needs the admin scope.
 	GetConfiguration(context.Context, *GetConfigurationRequest) (*Configuration, error)
 	// Merges an edited configuration into that of the answering node, which spreads it. Needs the admin scope.
@@ -661,6 +676,9 @@ func (UnimplementedLedgerServer) GetAudit(context.Context, *GetAuditRequest) (*A
 }
 func (UnimplementedLedgerServer) GetStatus(context.Context, *GetStatusRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedLedgerServer) GetGatewayRoutes(context.Context, *GetGatewayRoutesRequest) (*GatewayRoutes, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetGatewayRoutes not implemented")
 }
 func (UnimplementedLedgerServer) GetConfiguration(context.Context, *GetConfigurationRequest) (*Configuration, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetConfiguration not implemented")
@@ -1205,6 +1223,24 @@ func _Ledger_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_GetGatewayRoutes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetGatewayRoutesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetGatewayRoutes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetGatewayRoutes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetGatewayRoutes(ctx, req.(*GetGatewayRoutesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_GetConfiguration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetConfigurationRequest)
 	if err := dec(in); err != nil {
@@ -1420,6 +1456,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _Ledger_GetStatus_Handler,
+		},
+		{
+			MethodName: "GetGatewayRoutes",
+			Handler:    _Ledger_GetGatewayRoutes_Handler,
 		},
 		{
 			MethodName: "GetConfiguration",

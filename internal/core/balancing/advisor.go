@@ -77,7 +77,7 @@ func newLine(nodes []config.Node, shardCount int, getWeight func(index int) floa
 func (a *Advisor) GetGatewayRoutes(clientID uint64, now time.Duration) *pb.GatewayRoutes {
 	a.mutex.Lock()
 	a.lastRefreshTime = min(max(a.lastRefreshTime+refreshSpacing, now+minRefreshInterval), now+maxRefreshInterval)
-	current, refreshInterval := a.line, a.lastRefreshTime-now
+	current, refreshInterval := a.line, (a.lastRefreshTime - now).Round(minRefreshInterval/4)
 	a.mutex.Unlock()
 	return &pb.GatewayRoutes{Gateways: current.selectGateways(clientID), RefreshMs: uint32(refreshInterval.Milliseconds())}
 }
