@@ -84,12 +84,14 @@ type Envelope struct {
 	CanLead bool `protobuf:"varint,3,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
 	// In a few envelopes per second, within a region. Cluster version 6.
 	Lateness *Lateness `protobuf:"bytes,160,opt,name=lateness,proto3" json:"lateness,omitempty"`
-	// From a gateway to the leader of the coordinator, which answers a few with withdrawal_lease. Cluster version 6.
+	// From a gateway to the leader of the coordinator, which answers with gateway_weights, and a few with withdrawal_lease. Cluster version 6.
 	GatewayReport   *GatewayReport   `protobuf:"bytes,170,opt,name=gateway_report,json=gatewayReport,proto3" json:"gateway_report,omitempty"`
 	WithdrawalLease *WithdrawalLease `protobuf:"bytes,171,opt,name=withdrawal_lease,json=withdrawalLease,proto3" json:"withdrawal_lease,omitempty"`
-	RaftMessages    []*RaftMessage   `protobuf:"bytes,4,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
-	Calls           []*Call          `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
-	Replies         []*Reply         `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
+	// The shares of the clients, indexed like the region's nodes.
+	GatewayWeights []uint32       `protobuf:"varint,172,rep,packed,name=gateway_weights,json=gatewayWeights,proto3" json:"gateway_weights,omitempty"`
+	RaftMessages   []*RaftMessage `protobuf:"bytes,4,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
+	Calls          []*Call        `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
+	Replies        []*Reply       `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
 	// The receiver's calls that the sender is still serving, which need not be repeated yet.
 	RunningCallIds []uint64        `protobuf:"fixed64,70,rep,packed,name=running_call_ids,json=runningCallIds,proto3" json:"running_call_ids,omitempty"`
 	LeaderNotices  []*LeaderNotice `protobuf:"bytes,7,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
@@ -235,6 +237,13 @@ func (x *Envelope) GetGatewayReport() *GatewayReport {
 func (x *Envelope) GetWithdrawalLease() *WithdrawalLease {
 	if x != nil {
 		return x.WithdrawalLease
+	}
+	return nil
+}
+
+func (x *Envelope) GetGatewayWeights() []uint32 {
+	if x != nil {
+		return x.GatewayWeights
 	}
 	return nil
 }
@@ -604,8 +613,12 @@ type GatewayReport struct {
 	// The monotonic time of that process, in nanoseconds.
 	SendTime int64 `protobuf:"varint,2,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	// The shares of the time that it keeps losing to its host or to stalls, and in which it works.
-	LostShare     float32 `protobuf:"fixed32,3,opt,name=lost_share,json=lostShare,proto3" json:"lost_share,omitempty"`
-	WorkShare     float32 `protobuf:"fixed32,4,opt,name=work_share,json=workShare,proto3" json:"work_share,omitempty"`
+	LostShare float32 `protobuf:"fixed32,3,opt,name=lost_share,json=lostShare,proto3" json:"lost_share,omitempty"`
+	WorkShare float32 `protobuf:"fixed32,4,opt,name=work_share,json=workShare,proto3" json:"work_share,omitempty"`
+	// That of a balancing.CostMeter.
+	Cost float32 `protobuf:"fixed32,5,opt,name=cost,proto3" json:"cost,omitempty"`
+	// The gateway has had neither a request since its last report, nor a lease.
+	IsIdle        bool `protobuf:"varint,6,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +679,20 @@ func (x *GatewayReport) GetWorkShare() float32 {
 		return x.WorkShare
 	}
 	return 0
+}
+
+func (x *GatewayReport) GetCost() float32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *GatewayReport) GetIsIdle() bool {
+	if x != nil {
+		return x.IsIdle
+	}
+	return false
 }
 
 // WithdrawalLease makes a gateway fail its health checks, for a fixed duration from report_time.
@@ -4402,7 +4429,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x96\x1a\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xc0\x1a\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -4410,7 +4437,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bcan_lead\x18\x03 \x01(\bR\acanLead\x124\n" +
 	"\blateness\x18\xa0\x01 \x01(\v2\x17.escrowdb.wire.LatenessR\blateness\x12D\n" +
 	"\x0egateway_report\x18\xaa\x01 \x01(\v2\x1c.escrowdb.wire.GatewayReportR\rgatewayReport\x12J\n" +
-	"\x10withdrawal_lease\x18\xab\x01 \x01(\v2\x1e.escrowdb.wire.WithdrawalLeaseR\x0fwithdrawalLease\x12?\n" +
+	"\x10withdrawal_lease\x18\xab\x01 \x01(\v2\x1e.escrowdb.wire.WithdrawalLeaseR\x0fwithdrawalLease\x12(\n" +
+	"\x0fgateway_weights\x18\xac\x01 \x03(\rR\x0egatewayWeights\x12?\n" +
 	"\rraft_messages\x18\x04 \x03(\v2\x1a.escrowdb.wire.RaftMessageR\fraftMessages\x12)\n" +
 	"\x05calls\x18\x05 \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
 	"\areplies\x18\x06 \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12(\n" +
@@ -4471,14 +4499,16 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\fregion_count\x18\xd2\x01 \x01(\rR\vregionCount\x125\n" +
 	"\x16committed_region_count\x18\xd3\x01 \x01(\rR\x14committedRegionCount\x12\x1e\n" +
 	"\n" +
-	"is_settled\x18\xd4\x01 \x01(\bR\tisSettled\"\x80\x01\n" +
+	"is_settled\x18\xd4\x01 \x01(\bR\tisSettled\"\xad\x01\n" +
 	"\rGatewayReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x1d\n" +
 	"\n" +
 	"lost_share\x18\x03 \x01(\x02R\tlostShare\x12\x1d\n" +
 	"\n" +
-	"work_share\x18\x04 \x01(\x02R\tworkShare\"\x8a\x01\n" +
+	"work_share\x18\x04 \x01(\x02R\tworkShare\x12\x12\n" +
+	"\x04cost\x18\x05 \x01(\x02R\x04cost\x12\x17\n" +
+	"\ais_idle\x18\x06 \x01(\bR\x06isIdle\"\x8a\x01\n" +
 	"\x0fWithdrawalLease\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1f\n" +
 	"\vreport_time\x18\x02 \x01(\x03R\n" +
