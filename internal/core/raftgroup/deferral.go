@@ -121,15 +121,22 @@ func (g *Group) needsSlowerFollower(now time.Duration) bool {
 		!slices.Contains(g.membership.currentFollowers, getNodeID(faster.id))
 }
 
-// GetFasterFollower returns the follower that gets every round at once, or another current one, or else this node.
+// GetFasterFollower returns the follower that gets every round at once, unless that is slow or stalls and the other one does not. Without
+// their latencies it returns any current follower, or else this node.
 func (g *Group) GetFasterFollower() config.NodeID {
-	current := g.membership.currentFollowers
-	if faster := g.deferral.followers[0].id; faster != 0 && slices.Contains(current, getNodeID(faster)) {
-		return getNodeID(faster)
-	} else if len(current) > 0 {
+	const stallFactor = 2
+	current, faster, slower, now := g.membership.currentFollowers, &g.deferral.followers[0], &g.deferral.followers[1], g.ReadTime()
+	switch node, other := getNodeID(faster.id), getNodeID(slower.id); {
+	case len(current) == 0:
+		return g.Self
+	case faster.id == 0 || !slices.Contains(current, node):
 		return current[0]
+	case slices.Contains(current, other) && !g.isAvoided(other) &&
+		(g.isAvoided(node) || faster.getLatency(now) > stallFactor*max(faster.mean, slower.getLatency(now))):
+		return other
+	default:
+		return node
 	}
-	return g.Self
 }
 
 func (g *Group) sendDeferredAppends() {
