@@ -31,7 +31,8 @@ func reloadTable(t *testing.T, table *Table) *Table {
 	for reader := codec.NewReader(image); reader.HasMore(); require.NoError(t, reader.Err()) {
 		require.NoError(t, loaded.LoadImageAccount(&reader, int(reader.ReadUint8()), table.regionCount, linkMask))
 	}
-	for !loaded.RebuildKeys(1000) {
+	for isComplete := false; !isComplete; {
+		isComplete = loaded.RebuildKeys(1000)
 	}
 	return &loaded
 }

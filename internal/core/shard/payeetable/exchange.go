@@ -103,7 +103,9 @@ func (e *Exchange) ReceiveMessages(from config.NodeID, envelope *wire.Envelope) 
 		e.receiveQuery(from, query)
 	}
 	for _, answer := range envelope.PayeeAnswers {
-		e.receiveAnswer(from, answer)
+		if e.receiveAnswer(from, answer); !answer.IsDelegated && envelope.SaturationPercent > 0 {
+			e.delegate.holders.avoidNode(from)
+		}
 	}
 }
 

@@ -12,21 +12,23 @@ import (
 )
 
 const (
-	// avoidancePeriod is how long a node that was late or incomplete ranks behind the others.
+	// avoidancePeriod is how long a node that was late, saturated or incomplete ranks behind the others.
 	avoidancePeriod = 5 * time.Second
 	// selectionPeriod is how soon the holders follow a change of the leaders or the placement.
 	selectionPeriod = 250 * time.Millisecond
 )
 
 // holderSelector chooses the nodes that a delegate asks. It keeps one for each slice, so that the misses of a round share their packets. Each
-// node prefers those that follow it in the region's list, which spreads the queries.
+// node starts with those that follow it in the region's list, which spreads the queries. A replacement is drawn at random, since the next
+// in the list would get all queries of an overloaded one, and be overloaded in turn.
 type holderSelector struct {
 	turn    Environment
 	fetcher *fetcher
 	states  map[config.NodeID]holderState
 	// selected is indexed by segment, and valid until expiryTime. This node stands for none.
-	selected   [segmentCount]config.NodeID
-	expiryTime time.Duration
+	selected    [segmentCount]config.NodeID
+	expiryTime  time.Duration
+	hasSelected bool
 }
 
 // holderState is what a delegate knows of another node.
@@ -84,11 +86,17 @@ func (s *holderSelector) selectHolders() {
 			isCandidate[node.Index()] = !slices.ContainsFunc(s.turn.Leaders, func(leader turn.Leader) bool { return leader.Term != 0 && leader.Node == node })
 		}
 	}
-	for segment := range s.selected {
-		s.selected[segment] = s.turn.Node
+	start := s.turn.Node.Index()
+	if s.hasSelected {
+		start = s.turn.Random.IntN(len(isCandidate))
 	}
-	for offset := 1; offset < len(isCandidate); offset++ {
-		if node := config.NewNodeID(s.turn.Region, (s.turn.Node.Index()+offset)%len(isCandidate)); isCandidate[node.Index()] {
+	for segment, node := range s.selected {
+		if !s.hasSelected || node.Index() >= len(isCandidate) || !isCandidate[node.Index()] || !s.getSlice(node).hasSegment(segment) {
+			s.selected[segment] = s.turn.Node
+		}
+	}
+	for offset := range isCandidate {
+		if node := config.NewNodeID(s.turn.Region, (start+offset)%len(isCandidate)); isCandidate[node.Index()] && node != s.turn.Node {
 			slice := s.getSlice(node)
 			for segment, selected := range s.selected {
 				if slice.hasSegment(segment) && s.isBetter(node, selected) {
@@ -97,7 +105,7 @@ func (s *holderSelector) selectHolders() {
 			}
 		}
 	}
-	s.expiryTime = s.turn.Now + selectionPeriod
+	s.hasSelected, s.expiryTime = true, s.turn.Now+selectionPeriod
 }
 
 // selectFollower returns a follower of shard other than excluded and this node.
