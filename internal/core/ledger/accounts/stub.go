@@ -194,4 +194,5 @@ func (t *Table) deleteAttributes(key postings.AccountKey, account Row) {
 	delete(t.freezeLists, key)
 	delete(t.TimeOrderedFreezes, key)
 	delete(t.rightsRegisters, key)
+	delete(t.closures.encoded, key)
 }
