@@ -148,9 +148,28 @@ func TestReplayGivesASuccessorTheLostWritesWithInheritedIDs(t *testing.T) {
 		r.client.isLoading, o.region, o.successor = false, len(r.regions)-1, r.random.IntN(len(r.regions)-1)
 		o.startRetirement()
 		o.waitUntilFinished()
+		r.client.waitForCalls()
 		r.resolveOutcomes()
 		r.client.feedReaders = nil // One may belong to the retired region.
 		require.True(r.t, o.allowsFinalPhases())
 		r.runRegionLoss("")
+	})
+}
+
+func TestRegionIsRetiredAfterASplit(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	runSplitSeeds(t, 0, func(r restoreRun, split *splitOperator) {
+		split.prepareSplit()
+		r.finishSplit(split)
+		r.runFor(time.Second) // The foreign rows become stubs.
+		r.client.isLoading, r.client.feedReaders, r.options.RetiresRegion = false, nil, true
+		r.client.waitForCalls()
+		r.resolveOutcomes() // Some may need two regions.
+		r.operator.retirement = newRetirementOperator(r.simulation)
+		r.operator.retirement.startRetirement()
+		r.operator.retirement.waitUntilFinished()
+		r.requireConsistency()
+		r.operator.retirement.verifyRetirement()
 	})
 }
