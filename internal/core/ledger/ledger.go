@@ -80,6 +80,8 @@ type Ledger struct {
 	// pendingSplit and splitCut are those of wire.LedgerState. They are replaced, not modified.
 	pendingSplit *wire.PendingSplit
 	splitCut     *wire.Cut
+	// stoppedLifecycle caches the last lifecycle with HasStoppedWrites, which may have to pass many foreign holds. It is not replicated.
+	stoppedLifecycle config.Lifecycle
 	// observer is nil except on the leader.
 	observer ShareObserver
 	// writeCount is that of CountAppliedWrites.

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"math"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
@@ -79,7 +81,7 @@ func (s *Replica) GetRetirementStatus() *pb.RetirementStatus {
 		status.HistoryFloors = append(status.HistoryFloors, s.History.GetHistoryFloor(origin))
 	}
 	if region == s.turn.Region {
-		status.OpenHoldCount = uint64(s.Holds.CountOpenHolds())
+		status.OpenHoldCount = uint64(s.CountOwnHolds(math.MaxInt))
 		s.leader.placer.FillDrainStatus(status)
 	}
 	return status

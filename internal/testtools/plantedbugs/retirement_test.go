@@ -31,7 +31,7 @@ func init() {
 			{"core/ledger/retirement.go", "l.HasStoppedWrites() || state.IsRetiring()", "state.IsRetiring()"},
 		}},
 		{"stop_with_open_holds", "", []substitution{
-			{"core/ledger/retirement.go", " && l.Holds.CountOpenHolds() == 0", ""},
+			{"core/ledger/retirement.go", "l.CountOwnHolds(1) == 0", "true"},
 		}},
 		{"retire_before_history_arrives", "", []substitution{
 			{"operator/admin/retire.go", "if region != p.Region && !new(", "if region < 0 && !new("},

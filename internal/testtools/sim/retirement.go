@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -215,7 +216,12 @@ func (o *retirementOperator) waitUntilFinished() {
 	isFinished := func() bool {
 		return !o.isRunning && !slices.ContainsFunc(s.nodes, func(target *node) bool { return !isKnown(target) })
 	}
+	seenConditions := map[string]bool{}
 	for deadline := s.now + retirementTimeout; !isFinished(); s.runFor(statusPollInterval) {
+		// The time to move a mirror depends on the size of the archive.
+		if strings.Contains(o.unmetCondition, "mirror") && !seenConditions[o.unmetCondition] {
+			seenConditions[o.unmetCondition], deadline = true, s.now+retirementTimeout
+		}
 		if s.now > deadline {
 			failRun("%v after the last fault, region %d is %s: %s", retirementTimeout, o.region, o.getState(), o.unmetCondition)
 		}

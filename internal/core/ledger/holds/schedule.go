@@ -46,6 +46,17 @@ func (s *Schedule) UpdateOpenHolds(record *postings.Record) {
 // CountOpenHolds returns the number of this region's open holds.
 func (s *Schedule) CountOpenHolds() int { return s.OpenHolds.Len() }
 
+// CountSelectedHolds returns the number of open holds, at most limit, that have no State or whose account satisfies isSelected.
+func (s *Schedule) CountSelectedHolds(limit int, isSelected func(account postings.AccountKey) bool) (count int) {
+	s.OpenHolds.VisitStates(postings.OpenHold{}, func(_ postings.OpenHold, state State) bool {
+		if len(state) == 0 || isSelected(state.getAccount()) {
+			count++
+		}
+		return count < limit
+	})
+	return count
+}
+
 const (
 	// maxSkippedHolds bounds the holds that one call of VisitDueHolds passes without accepting them.
 	maxSkippedHolds = 4096

@@ -300,9 +300,12 @@ func (w *Worker) runRetentionStep() (hasMore bool) {
 
 // CountUnmirroredSegments returns, on a leader, an upper bound on the deleted segments that the store of the next region lacks.
 func (w *Worker) CountUnmirroredSegments() int {
-	deletedCount := w.ledger.History.GetArchiveProgress().DeletedCount
-	if w.ledger.History.GetArchive() != nil && w.mirror.calls.isEnabled() && !w.mirror.hasSentAll {
-		return deletedCount
+	switch mirror := &w.mirror; {
+	case w.ledger.History.GetArchive() == nil || !mirror.calls.isEnabled() || mirror.hasSentAll:
+		return 0
+	case mirror.searchTime == 0 || mirror.searchStart < mirror.searchLimit:
+		return w.ledger.History.GetArchiveProgress().DeletedCount
+	default:
+		return mirror.unsentCount + min(len(mirror.queue), 1)
 	}
-	return 0
 }
