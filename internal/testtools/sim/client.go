@@ -108,11 +108,12 @@ func (c *client) sendPayment(sent *payment, region int, timeout time.Duration, a
 			s.checker.RecordAppliedRegions(sent.index, attempt, result.GetWrite().GetRegions())
 			c.recordDurability(sent, operation, attempt, result)
 			s.checker.RecordLiftedFreezes(sent.index, result.GetWrite().GetLiftedFreezeIds())
-			if sent.IsTransaction() {
+			switch {
+			case sent.IsTransaction():
 				s.countTransaction(outcome, result.GetWrite().GetTransaction())
-			} else if sent.Kind == pb.PaymentKind_closure || outcome == checker.AccountClosed {
+			case sent.Kind == pb.PaymentKind_closure || outcome == checker.AccountClosed:
 				s.counters["sim_closure_"+outcome.String()]++
-			} else if sent.Terms != nil || outcome == checker.AccountFrozen || outcome == checker.FreezeIDRequired {
+			case sent.Terms != nil || outcome == checker.AccountFrozen || outcome == checker.FreezeIDRequired:
 				s.counters["sim_card_"+outcome.String()]++
 			}
 			if outcome == checker.RightsUnavailable {

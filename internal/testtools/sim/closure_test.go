@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func (r *clockRun) closeAccount(region int, accountID, successorID string) *pb.WriteResponse {
@@ -109,4 +110,16 @@ func TestSummarizedForwardingTransferNeedsNoReplay(t *testing.T) {
 	require.Empty(t, f.replayLines(writes...))
 	require.False(t, f.hasUnreplayedWrites())
 	require.Equal(t, "9105", f.readAccount("us.a").Balance)
+}
+
+func TestReplayOfADebitAfterAnotherRegionHasReplacedTheSuccessor(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixture(t, `create_account {id: "us.closed" currency: "USD"}`, `close_account {account_id: "us.closed" id: "us.closure" successor: "us.b"}`)
+	deposit := f.confirmWrite(`deposit {account_id: "us.closed" id: "us.deposit" amount: 100}`)
+	f.runFor(time.Second)
+	debit := f.confirmWrite(`withdraw {account_id: "us.b" id: "us.debit" amount: 100}`)
+	f.confirmWrites(regionEU, `close_account {account_id: "us.closed" id: "eu.closure" successor: "us.a"}`)
+	f.loseAndRestore()
+	problems := f.replayLines(deposit, debit)
+	knownbugs.ExpectFailure(t, "replay-forwards-to-later-successor", func(t require.TestingT) { require.Empty(t, problems) })
 }

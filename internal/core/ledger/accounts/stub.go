@@ -195,4 +195,5 @@ func (t *Table) deleteAttributes(key postings.AccountKey, account Row) {
 	delete(t.TimeOrderedFreezes, key)
 	delete(t.rightsRegisters, key)
 	delete(t.closures.encoded, key)
+	t.closures.forwardable.Delete(key)
 }
