@@ -14,6 +14,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/annotation"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/legs"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
@@ -93,6 +94,38 @@ func TestArchivedIDsAreDecidedByAPeerWhileTheStoreIsDown(t *testing.T) {
 
 	unused := NewDeposit(mintTimeOrderedNames(results[0].Timestamp + uint64(50*time.Millisecond))[0], 1)
 	requireSameResults(c, []ledger.Write{unused}, []ledger.Result{c.RequireResult(unused)})
+}
+
+func TestLatePartOfATransactionIsReadFromAPeerWhileTheStoreIsDown(t *testing.T) {
+	c := NewArchivingCluster(t)
+	payerID, target := "us.payer", c.GetShard(US)
+	for c.GetReplica(US, payerID) == target {
+		payerID += "x"
+	}
+	decider := c.GetReplica(US, payerID)
+	c.RequireConfirmed(US, NewOpening(payerID, 1))
+	decision := NewTransfer(payerID, "late", Bob, 1)
+	decision.Transaction = postings.AppendTransaction(nil, &pb.Transaction{Legs: []*pb.LegOutcome{
+		{From: payerID, To: Bob, RequestedAmount: 1, Amount: 1, Currency: "USD"}, {From: Alice, To: Bob, RequestedAmount: 1, Amount: 1, Currency: "USD"},
+	}}, 0, true)
+	for _, account := range legs.ListAccounts(decision.DecodeTransaction().Legs) {
+		decision.Payees = append(decision.Payees, ledger.Payee{Shard: c.GetReplica(US, account.To).GetShard(), Key: c.GetKey(US, account.To)})
+	}
+	c.ApplyEntry(decider, ledger.AppendWrite(c.StartEntry(), &decision))
+	// The part arrives after a seal whose clock is past its timestamp.
+	c.ArchiveSegment(US)
+	c.ApplyEntry(target, ledger.AppendCredits(nil, decider.GetShard(), decider.GetCreditBacklog(target.GetShard()).Batch))
+	c.ArchiveHistory(US)
+	c.Replicate()
+	c.ClearCache(US)
+	c.Stores[US].IsDown = true
+	c.ConnectPeer()
+	var found bool
+	require.NoError(t, c.RepeatAfterMisses(func() (err error) {
+		found, err = target.Index.FindPayment([]byte(Alice), US, []byte("late"), new(postings.Record))
+		return err
+	}))
+	require.True(t, found)
 }
 
 func TestHoldOfAnotherRegionIsReadFromAPeerWhileTheStoreIsDown(t *testing.T) {

@@ -18,9 +18,9 @@ type PeerFinder func(query *wire.KeyQuery, done func(postings []*wire.FoundPosti
 // readers that have time left ask again.
 var ErrPeerTimeout = errors.New("the call to another region has timed out")
 
-// peerLookups replaces the reads of a segment that fail with another region's copy of its postings. A segment has exactly the
-// keyed postings of this region between the clocks of two seals, so the answer does not depend on the order of arrival. The period
-// of another origin also has postings of other segments. That does not affect a command, which looks up only freezes of other origins.
+// peerLookups replaces the reads of a segment that fail with another region's copy of its postings. A segment's postings are between the
+// floor of the previous seal and the clock of its own, so the answer does not depend on the order of arrival. That period also has postings of
+// other segments, which findArchivedItems takes only once.
 type peerLookups struct {
 	// findAtPeer is nil unless the replica leads, and there is another region.
 	findAtPeer PeerFinder
@@ -76,10 +76,9 @@ func (x *Index) loadItemsOrAskPeer(number int, key Key) ([]evidenceItem, error) 
 	if err != nil {
 		return nil, err
 	}
-	query := &wire.KeyQuery{Origin: uint32(key.origin), Hash: key.Hash, Order: key.Order, Start: searched.Start.GetClock(), End: searched.End.Clock}
-	if !isOwn && searched.Start != nil {
-		query.Start = history.GetElement(searched.Start.Floors, key.origin)
-	}
+	query := &wire.KeyQuery{Origin: uint32(key.origin), Hash: key.Hash, Order: key.Order, End: searched.End.Clock}
+	// The clock of the last seal is no bound even for this region: a part of a transaction has the timestamp of its decision.
+	query.Start = history.GetElement(searched.Start.GetFloors(), key.origin)
 	switch {
 	case x.history.GetSummaryTimestamp(key.origin) > query.Start || (!isOwn && !x.CanFindPostings(query)):
 		return nil, miss // Regions may differ in what a restore has summarized, and in what has arrived.
