@@ -1,19 +1,19 @@
 package plantedbugs
 
 func init() {
-	const additionAlone, additionInPartitions = "add_region", "add_region,partition,slow_link"
+	const additionAlone = "add_region"
 	plantedBugs = append(plantedBugs,
 		plantedBug{"apply_posting_that_seed_page_includes", additionAlone, []substitution{
 			{"core/ledger/history/seed.go", "s.seed.includesPosting(s.loadedSeed.positions[number], record)", "false"},
 		}},
-		plantedBug{"count_posting_that_seed_header_includes", additionAlone, []substitution{
-			{"core/ledger/history/backfill.go", "isNetted || s.IsBeforeSeed(record)", "isNetted"},
+		plantedBug{"count_postings_that_seed_header_includes", additionAlone, []substitution{
+			{"core/ledger/history/backfill.go", "isNetted || s.IsBeforeSeed(record)", "isNetted && !s.IsBeforeSeed(record)"},
 		}},
 		plantedBug{"seeded_backfill_skips_openings_and_holds", additionAlone, []substitution{
 			{"core/ledger/history/backfill.go", "record.IsSummable() || isSeeded", "record.IsSummable() || isSeeded && false"},
 		}},
-		plantedBug{"grant_to_uncommitted_region", additionInPartitions, []substitution{
-			{"core/ledger/retirement.go", "(state.IsOpen() || ", "(state.IsOpen() || state.IsBeforeOpening() || "},
+		plantedBug{"barrier_ignores_added_region", additionAlone, []substitution{
+			{"core/shard/barrier/barrier.go", "ticket.nonce || !b.links.IsMember(peer):", "ticket.nonce || peer >= b.turn.Cluster.GetInitialRegionCount():"},
 		}},
 	)
 	linkBugs["TestAddedRegionAnswersRightlyWithoutTheEarlierHistory"] = []plantedBug{
