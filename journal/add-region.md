@@ -27,6 +27,8 @@ down. No refusal or final statement may ignore a region that can already have po
 A seed is no history, so the region cannot rebuild another one until its backfill ends. It reports no coverage until then, which keeps `two_regions` writes from counting it. The commit also
 waits until every member has the streams up to the seed's header, since a restore could not bridge that gap.
 
+The region's first cut covers the whole earlier history, which would not fit in the memory of a restore. So a rebuild approaches it in steps, through the other regions' cuts.
+
 ## Measurements
 
 `TestTimeOfAnAdditionDoesNotDependOnTheHistory` with `-addition-history 300s`, 200 accounts and 2,000 operations per second, in simulated time:
@@ -58,5 +60,4 @@ It found an audit at a time that undid no posting. The backfill had arrived befo
 
 - It has not run on real machines. A node that reopens a large shard is away for as long as in a rolling restart.
 - The seed always comes from the first member, even if another is nearer.
-- A restore of an added region that has no restore point yet replays the history from before its seed in one cut, so its memory grows with that history.
 - The simulator does not draw an addition in the same seed as a split or a retirement. The fault suite runs those in sequence.

@@ -45,6 +45,8 @@ type Rebuilder struct {
 	DigestPostings []*postings.Posting
 	// NamePrefix, such as "restore-1", starts the names of the repairs.
 	NamePrefix string
+	// RunFileSteps runs the pending jobs of Ledger's files. Only a shard of an added region needs it.
+	RunFileSteps func() error
 	// Cluster gives the regions their names.
 	Cluster *config.Cluster
 	// CommittedTimestamp is that of the last record of the region's stream that is known to be committed.
@@ -254,8 +256,12 @@ func (r *Rebuilder) Resume(point *restorepoint.Point) error {
 }
 
 // VisitOwnRecords calls visit with consecutive records of the region's stream from offset on.
-func (r *Rebuilder) VisitOwnRecords(offset uint64, visit func(records []byte) error) (err error) {
-	for span := r.Ledger.History.GetSpan(r.Ledger.GetRegion(), offset); err == nil && offset < span.GetEnd().Offset; {
+func (r *Rebuilder) VisitOwnRecords(offset uint64, visit func(records []byte) error) error {
+	return r.visitStreamRecords(r.Ledger.GetRegion(), offset, visit)
+}
+
+func (r *Rebuilder) visitStreamRecords(origin int, offset uint64, visit func(records []byte) error) (err error) {
+	for span := r.Ledger.History.GetSpan(origin, offset); err == nil && offset < span.GetEnd().Offset; {
 		var records []byte
 		if records, err = stream.ReadRecords(&span, offset, netchange.ScanChunkSize); err == nil {
 			offset, err = offset+uint64(len(records)), visit(records)
@@ -296,6 +302,9 @@ func (r *Rebuilder) findCut(number uint64) (index int, found bool) {
 
 // applyCut accepts any later cut. The numbers skip after a replacement, and in a stream from a StreamTrimmer.
 func (r *Rebuilder) applyCut(next *cut.Cut) error {
+	if err := r.applySeededHistory(next); err != nil {
+		return err
+	}
 	r.Ledger.History.OverrideCut(next.Number-1, &r.Ledger.History.GetCut().Vector)
 	splitsPeriod := r.Ledger.History.SplitsSummarizedPeriod(&next.Vector)
 	r.setUnordered(r.isUnordered || splitsPeriod)

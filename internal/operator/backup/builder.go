@@ -147,7 +147,7 @@ func (b *LocalBuilder) replayShard(shard int) error {
 	}
 	replay.Rebuilder = rebuild.Rebuilder{
 		Ledger: opened, ShardCount: options.ShardCount, Floor: b.plan.Floor, PeerFloors: b.plan.PeerFloors, HoldFloor: b.plan.HoldFloor,
-		Cluster: b.Cluster, NamePrefix: fmt.Sprintf("restore-%d", settings.Restore.Count),
+		Cluster: b.Cluster, RunFileSteps: replay.scheduler.RunAll, NamePrefix: fmt.Sprintf("restore-%d", settings.Restore.Count),
 		CommittedTimestamp: b.describeShard(shard).Committed[b.plan.Region].GetLastTimestamp(b.plan.Region),
 	}
 	opened.Restores.EnableReplay(b.plan.RestoreTime)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,9 +22,9 @@ import (
 var runsAllAdditionLosses = flag.Bool("all-addition-losses", false, "lose the source and the added region in each state of an addition")
 
 // runAdditionSeeds runs test under load, with two regions before the addition.
-func runAdditionSeeds(t *testing.T, test func(r restoreRun, o *additionOperator)) {
+func runAdditionSeeds(t *testing.T, test func(r restoreRun, o *additionOperator), conditions ...func(*scenario) bool) {
 	runRestoreSeedsWith(t, Options{AddsRegion: true}, 0, func(r restoreRun) { test(r, r.operator.addition) },
-		func(s *scenario) bool { return len(s.topology.Regions) == 3 })
+		append(conditions, func(s *scenario) bool { return len(s.topology.Regions) == 3 })...)
 }
 
 // forEachAdditionLoss runs test up to 300 ms after the addition has reached each state, while the added region lacks the earlier history.
@@ -200,4 +201,47 @@ func TestTimeOfAnAdditionDoesNotDependOnTheHistory(t *testing.T) {
 	require.Greater(t, longHistory, 2*shortHistory)
 	require.Less(t, longSeed, 2*shortSeed)
 	require.Less(t, longDuration, 2*shortDuration, "resend timers vary the time by seconds")
+}
+
+// The history is many steps of a rebuild long, and includes a summarized period.
+func TestRegionThatIsAddedAfterARestoreIsRestoredInTurn(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	runAdditionSeeds(t, func(r restoreRun, o *additionOperator) {
+		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation}}
+		loss.changeIsolation(1)
+		r.runFor(4 * time.Second)
+		loss.changeIsolation(-1)
+		for receiver := r.regions[0].nodes[0]; slices.Contains(r.regions[0].nodes, receiver); {
+			receiver = r.waitForCounterIncrease("nets_applied")
+		}
+		r.cutPowerOfRegions(0)
+		r.t.Log("summarized periods:", len(r.restoreRegion(nil).SummarizedPeriods))
+		r.waitUntilRecovered()
+		o.startAddition()
+		o.waitUntilFinished()
+		r.replaceRegion(o, o.region, nil)
+		r.requireConsistency()
+	}, func(s *scenario) bool { return s.tuning.NetChangeThreshold > 0 })
+}
+
+// The added region fetches archived history, and its restore points include the seed.
+func TestAddedRegionAndItsSourceAreRestoredFromRestorePoints(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	runRestoreSeedsWith(t, Options{AddsRegion: true}, 16<<10, func(r restoreRun) {
+		o := r.operator.addition
+		r.runFor(time.Second)
+		o.startAddition()
+		o.waitUntilFinished()
+		r.runFor(3 * time.Second)
+		for _, lost := range []int{o.region, 0} {
+			usedCount := r.counters["sim_restore_points_used"]
+			r.replaceRegion(o, lost, r.regions[lost].servers[1:])
+			require.Greater(r.t, r.counters["sim_restore_points_used"], usedCount)
+			r.waitUntilRecovered()
+		}
+		r.verifyCluster()
+		require.Empty(r.t, r.checker.Check().Violations)
+	}, func(s *scenario) bool { return len(s.topology.Regions) == 3 })
 }
