@@ -108,6 +108,7 @@ func (o *additionOperator) scheduleAddition() {
 		return
 	}
 	s, delay := o.s, o.s.options.WarmUp
+	s.runUntil(additionTimeout, func() bool { return !s.operator.isUpgrading })
 	if s.options.Workload == nil {
 		if delay = s.random.drawUniform(time.Second); s.random.drawChance(0.2) {
 			o.abortTime = s.now + delay + s.random.drawUniform(s.scenario.duration/2)

@@ -245,3 +245,10 @@ func TestAddedRegionAndItsSourceAreRestoredFromRestorePoints(t *testing.T) {
 		require.Empty(r.t, r.checker.Check().Violations)
 	}, func(s *scenario) bool { return len(s.topology.Regions) == 3 })
 }
+
+func TestRegionIsAddedToAHistoryFromTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	result := Run(Options{Seed: 4 * upgradeSeedInterval, AddsRegion: true, Duration: 3 * time.Second})
+	require.NoError(t, result.Err)
+	require.Equal(t, []uint64{1, 1}, []uint64{result.Counters["sim_upgrades"], result.Counters["sim_additions"]})
+}

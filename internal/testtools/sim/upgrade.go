@@ -15,10 +15,10 @@ const (
 // selectClusterVersion must precede startCluster.
 func (s *simulation) selectClusterVersion() {
 	switch {
-	case s.options.Workload != nil || s.options.AddsRegion:
+	case s.options.Workload != nil:
 	case s.options.Seed%upgradeSeedInterval == 0 && !s.options.SplitsShards && !s.options.RetiresRegion:
 		s.scenario.cluster.ClusterVersion = version.Oldest
-	case s.options.Seed%grownSeedInterval == 0:
+	case s.options.Seed%grownSeedInterval == 0 && !s.options.AddsRegion:
 		cluster := s.scenario.cluster
 		cluster.InitialRegionCount = max(len(cluster.Regions)-1, 1)
 	}
