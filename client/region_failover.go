@@ -168,8 +168,9 @@ func (c *Client) waitUntilAvailable(roundCount int) bool {
 		for _, target := range c.sampleNodes(round == 0) {
 			go func() {
 				status, err := target.connection.GetStatus(ctx, new(pb.GetStatusRequest))
+				isOpen := !status.GetClosed() && status.GetRegionStates()[status.GetRegion()] == ""
 				// Another region would reject the same bearer token.
-				if (status.GetReady() || status.GetServing()) && !status.GetClosed() || errors.Is(newAttemptError(target.name, err), ErrUnauthorized) {
+				if (status.GetReady() || status.GetServing()) && isOpen || errors.Is(newAttemptError(target.name, err), ErrUnauthorized) {
 					isAvailable.Store(true)
 					cancel()
 				}

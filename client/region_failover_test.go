@@ -20,7 +20,7 @@ import (
 // scriptedRegion has one node, which confirms every write unless the region is closed. Its lists have two pages.
 type scriptedRegion struct {
 	*clienttest.Node
-	isClosed atomic.Bool
+	isClosed, isDraining atomic.Bool
 	// receivedIDs has the IDs of all attempts as keys.
 	receivedIDs sync.Map
 	pageCount   atomic.Int32
@@ -44,7 +44,11 @@ func startRegions(t *testing.T, names ...string) (endpoints *client.Endpoints, r
 			case *pb.ListChangesRequest:
 				return &pb.ListChangesResponse{NextCursor: name}, nil
 			default:
-				return &pb.NodeStatus{Ready: true, Closed: region.isClosed.Load()}, nil
+				status := &pb.NodeStatus{Region: name, Ready: true, Closed: region.isClosed.Load()}
+				if region.isDraining.Load() {
+					status.RegionStates = map[string]string{name: "draining"}
+				}
+				return status, nil
 			}
 		}
 		maps.Copy(endpoints.Regions, clienttest.StartNodes(t, name, region.Node).Regions)
@@ -97,9 +101,10 @@ func TestFailoverKeepsTheIDOfASentWrite(t *testing.T) {
 }
 
 func TestFirstWriteWaitsForAnAvailableRegion(t *testing.T) {
-	endpoints, regions := startRegions(t, "us", "eu")
+	endpoints, regions := startRegions(t, "us", "sa", "eu")
 	regions[0].isClosed.Store(true)
-	response, err := openFailoverClient(t, endpoints, "eu").Deposit(t.Context(), "us.a", 1)
+	regions[1].isDraining.Store(true)
+	response, err := openFailoverClient(t, endpoints, "sa", "eu").Deposit(t.Context(), "us.a", 1)
 	require.NoError(t, err)
 	require.Regexp(t, `^eu\.`, response.GetId())
 }

@@ -9,7 +9,7 @@ readonly client_jar=$output_directory/escrowdb-client.jar
 join_jars() { printf '/usr/share/java/%s.jar:' "$@"; }
 
 library_path=$(join_jars grpc-{api,context,core,netty,protobuf,protobuf-lite} netty-{buffer,codec,codec-http,codec-http2,codec-socks} \
-  netty-{common,handler,handler-proxy,resolver,transport} protobuf protobuf-util proto-google-common-protos perfmark-api guava gson \
+  netty-{common,handler,handler-proxy,resolver,transport} protobuf protobuf-util proto-google-common-protos perfmark-api guava gson lz4-java \
   jsr305 error_prone_annotations)
 readonly class_path=$library_path$client_jar
 

@@ -44,6 +44,8 @@ export interface RegionPin {
 class Call extends Deadline {
   /** The ID of a write, and otherwise undefined. */
   writeId: string | undefined;
+  /** The account whose shard executes an operation. */
+  accountId = "";
   failureCount = 0;
   lastFailure: AttemptError | undefined;
 
@@ -61,6 +63,11 @@ class Call extends Deadline {
 
 function encodeOperation(name: OperationName, request: object): Uint8Array {
   return encodeRequest(OperationSchema, { request: { case: name, value: request } });
+}
+
+function getAccountId(request: object): string {
+  const { accountId, legs, id } = request as { accountId?: string; legs?: { from?: string }[]; id?: string };
+  return accountId ?? legs?.[0]?.from ?? id ?? "";
 }
 
 function decodeWrite(body: Uint8Array): WriteFields {
@@ -97,6 +104,7 @@ export class Caller {
         await this.#waitUntilIdCanBeMinted(call);
       }
       call.writeId = id ||= mintId(this.failover.current.regionName);
+      call.accountId = getAccountId(request);
       const needsTwoRegions = request.durability === Durability.two_regions;
       const response = await this.#sendWrite(call, encodeOperation(name, { ...request, id }), needsTwoRegions);
       try {
@@ -112,6 +120,7 @@ export class Caller {
   executeRead(name: "getAccount" | "getPayment", request: object, options: CallOptions): Promise<Account | Payment> {
     return this.#runCall(options, async (call) => {
       const body = encodeOperation(name, request);
+      call.accountId = getAccountId(request);
       const { consistencyToken } = options;
       const isSession = (request as Partial<GetAccountRequest>).consistency === Consistency.session;
       const outcome = await this.#retryAttempts<Result>(call, {}, (node, done) => {
@@ -237,7 +246,7 @@ export class Caller {
         call.lastFailure ??= region.explainDelay();
         throw call.newExpiryError();
       }
-      const node = region.selectNode(previous);
+      const node = region.selectNode(call.accountId, previous);
       const outcome = node ? await call.waitFor<Answer | AttemptError>((done) => startAttempt(node, done)) : region.findRejection();
       if (outcome === undefined) {
         await call.waitFor(this.failover.waitForChange);

@@ -195,6 +195,11 @@ export class Client {
     return this.#callUnary(methods.getAudit, request, options, this.#pinHome());
   }
 
+  /** Returns the gateways for a `clientId`. The client follows routes of its own without this call. */
+  getGatewayRoutes(request: RequestOf<"getGatewayRoutes">, options: CallOptions = {}): Promise<api.GatewayRoutes> {
+    return this.#callUnary(methods.getGatewayRoutes, request, options, this.#pinHome());
+  }
+
   /** Describes the node that answers. */
   getStatus(request: RequestOf<"getStatus"> = {}, options: CallOptions = {}): Promise<api.NodeStatus> {
     return this.#callUnary(methods.getStatus, request, options, this.#pinHome());

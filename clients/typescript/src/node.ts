@@ -49,8 +49,7 @@ export class Node {
   advice: ResultBatch = create(ResultBatchSchema);
   /** Why the node takes no calls, or undefined. */
   failure: AttemptError | undefined;
-  /** The time in which the last probe was answered, and the shortest such time on this stream. */
-  lastRoundTripMs = 0;
+  /** The shortest time in which a probe on this stream was answered. */
   #minRoundTripMs: number | undefined;
 
   readonly #notConnected: AttemptError;
@@ -165,7 +164,7 @@ export class Node {
     return () => attempt.fail(this.#timedOut);
   }
 
-  sendProbe(): void {
+  #sendProbe(): void {
     if (this.#connection && this.#probeTime === undefined) {
       this.#probeTime = performance.now();
       this.#connection.stream.write(new Uint8Array());
@@ -192,7 +191,7 @@ export class Node {
         });
       });
     this.#silenceMs = 0;
-    this.sendProbe();
+    this.#sendProbe();
   }
 
   #handleBatch(batch: ResultBatch): void {
@@ -201,10 +200,9 @@ export class Node {
     [this.advice, this.failure, this.#silenceMs, this.#failureCount] = [batch, undefined, 0, 0];
     if (batch.results.length === 0 && this.#probeTime !== undefined) {
       const includesHandshake = this.#minRoundTripMs === undefined;
-      this.lastRoundTripMs = performance.now() - this.#probeTime;
-      this.#minRoundTripMs = Math.min(this.#minRoundTripMs ?? MAX_ROUND_TRIP_MS, this.lastRoundTripMs);
+      this.#minRoundTripMs = Math.min(this.#minRoundTripMs ?? MAX_ROUND_TRIP_MS, performance.now() - this.#probeTime);
       this.#probeTime = undefined;
-      if (includesHandshake) this.sendProbe();
+      if (includesHandshake) this.#sendProbe();
     }
     for (const result of batch.results.splice(0)) {
       const error = result.response.case === "error" ? result.response.value : undefined;
@@ -212,7 +210,7 @@ export class Node {
     }
     this.#scheduleSend();
     clearTimeout(this.#recoveryProbeTimer);
-    if (batch.notServing) this.#recoveryProbeTimer = setTimeout(() => this.sendProbe(), RECOVERY_PROBE_INTERVAL_MS);
+    if (batch.notServing) this.#recoveryProbeTimer = setTimeout(() => this.#sendProbe(), RECOVERY_PROBE_INTERVAL_MS);
     if (hasChanged) this.owner.handleNodeChange(this);
     if (previous.settingsDigest !== 0 && batch.settingsDigest !== previous.settingsDigest) this.owner.handleNewSettings(this);
   }
@@ -267,7 +265,7 @@ export class Node {
     if (this.#silenceMs >= timeoutMs + CONNECT_TIMEOUT_MS + (needsLookup ? LOOKUP_TIMEOUT_MS : 0)) {
       this.resetConnection(this.#silent);
     } else if (this.#silenceMs < timeoutMs || isReceiving) {
-      if (this.#silenceMs >= silenceTimeoutMs / 2) this.sendProbe();
+      if (this.#silenceMs >= silenceTimeoutMs / 2) this.#sendProbe();
     } else if (this.isResponsive || this.isConnecting) {
       this.failure = this.#silent;
       this.owner.handleNodeChange(this);

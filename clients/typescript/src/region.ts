@@ -4,14 +4,10 @@ import type { Endpoints, NodeEndpoint } from "./endpoints.js";
 import { Ledger, type NodeStatus } from "./generated/escrowdb/v1/ledger_pb.js";
 import { Node, type NodeOwner } from "./node.js";
 import type { Settings } from "./options.js";
+import { Routes } from "./routes.js";
 
-/** The primary and the standby. */
-const STREAM_COUNT = 2;
-const REVIEW_INTERVAL_MS = 3000;
-/** The standby replaces a primary whose cost is this much higher, with SWAP_PROBABILITY per review. */
-const SWAP_COST_DIFFERENCE = 15;
-const SWAP_PROBABILITY = 0.25;
-const SLOW_STALL_PERCENT = 10;
+/** With two streams, a client can leave a node without a handshake. */
+const MIN_STREAM_COUNT = 2;
 /** All clients of a node learn of new settings together, so each waits for up to this long for each of the node's streams. */
 const STATUS_DELAY_PER_STREAM_MS = 5;
 const MAX_STATUS_DELAY_MS = 10_000;
@@ -24,10 +20,6 @@ export interface RegionOwner {
   readonly current: Region;
 }
 
-function getCost(node: Node): number {
-  return node.advice.loadPercent + node.advice.stallPercent + node.lastRoundTripMs;
-}
-
 function isGateway(node: Node): boolean {
   return node.endpoint.gateway === true;
 }
@@ -38,7 +30,7 @@ export class Region implements NodeOwner {
   availableTime = -Infinity;
   /** The gateways precede the other nodes. */
   #ranking: Node[] = [];
-  /** The first nodes of the ranking, up to the second that works. */
+  /** The gateways of the routes, and then as many of the ranking as MIN_STREAM_COUNT needs. */
   #selected: Node[] = [];
   /** The nodes that a status has named. */
   readonly #listed = new WeakSet<Node>();
@@ -46,8 +38,7 @@ export class Region implements NodeOwner {
   #configurationVersion = 0n;
   #versionFailure: AttemptError | undefined;
   #statusTimer: NodeJS.Timeout | undefined;
-  readonly #reviewTimer: NodeJS.Timeout;
-  #isInUse = false;
+  readonly #routes = new Routes(() => this.#selectNodes());
   #isClosed = false;
 
   constructor(
@@ -59,19 +50,21 @@ export class Region implements NodeOwner {
   ) {
     for (const endpoint of endpoints.regions[regionName]?.nodes ?? []) this.#addNode(endpoint);
     this.#selectNodes();
-    this.#reviewTimer = setInterval(() => this.#reviewCosts(), REVIEW_INTERVAL_MS * (0.75 + Math.random() / 2));
   }
 
   get hasUsableNode(): boolean {
     return this.#selected.some((node) => node.isUsable);
   }
 
-  /** Returns the node for an attempt that follows one on `previous`, which is chosen only if no other responds. */
-  selectNode(previous: Node | undefined): Node | undefined {
-    this.#isInUse = true;
+  /** Returns the node for an attempt on `accountId`, which may be "", that follows one on `previous`. That is chosen only if no other responds. */
+  selectNode(accountId: string, previous: Node | undefined): Node | undefined {
     if (this.#versionFailure) return undefined;
+    const firstUsable = this.#selected.find((node) => node.isUsable && node !== previous);
+    if (firstUsable && this.#ranking.some(isGateway)) this.#routes.refreshIfDue(firstUsable, this.settings.attemptTimeoutMs);
+    const routedName = this.#routes.getGatewayName(accountId);
     return (
-      this.#selected.find((node) => node.isUsable && node !== previous) ??
+      this.#selected.find((node) => node.endpoint.name === routedName && node.isUsable && node !== previous) ??
+      firstUsable ??
       this.#selected.find((node) => node.isResponsive && node !== previous) ??
       this.#selected.find((node) => node.isResponsive)
     );
@@ -114,7 +107,6 @@ export class Region implements NodeOwner {
 
   close(): void {
     this.#isClosed = true;
-    clearInterval(this.#reviewTimer);
     clearTimeout(this.#statusTimer);
     for (const node of this.#ranking) node.close(new AttemptError(node.endpoint.name, status.CANCELLED, "the client is closed"));
   }
@@ -153,9 +145,10 @@ export class Region implements NodeOwner {
     if (this.#isClosed) return;
     let workingCount = 0;
     let usableCount = 0;
-    this.#selected = this.#ranking.filter((node) => {
+    const routedFirst = this.#ranking.toSorted((first, second) => Number(this.#routes.includes(second)) - Number(this.#routes.includes(first)));
+    this.#selected = routedFirst.filter((node) => {
       // A usable node is kept until its replacement has answered.
-      const isSelected = workingCount < STREAM_COUNT || (usableCount === 0 && node.isUsable);
+      const isSelected = this.#routes.includes(node) || workingCount < MIN_STREAM_COUNT || (usableCount === 0 && node.isUsable);
       node.setSelected(isSelected);
       workingCount += Number(isSelected && (node.isUsable || node.isConnecting));
       usableCount += Number(isSelected && node.isUsable);
@@ -163,24 +156,9 @@ export class Region implements NodeOwner {
     });
   }
 
-  /** Compares the answers to the probes of the last review, and sends the next. */
-  #reviewCosts(): void {
-    const [primary, standby] = this.#selected.filter((node) => node.isUsable);
-    if (!this.#isInUse || !primary || !standby || isGateway(primary) !== isGateway(standby)) return;
-    this.#isInUse = false;
-    if (getCost(primary) - getCost(standby) >= SWAP_COST_DIFFERENCE && Math.random() < SWAP_PROBABILITY) {
-      this.#ranking = this.#ranking.map((node) => (node === primary ? standby : node === standby ? primary : node));
-    } else if (standby.advice.stallPercent >= SLOW_STALL_PERCENT) {
-      this.#demoteNode(standby);
-    }
-    this.#selectNodes();
-    primary.sendProbe();
-    standby.sendProbe();
-  }
-
   #adoptStatus(source: Node, nodeStatus: NodeStatus): void {
     if (!nodeStatus.ready && !nodeStatus.serving) this.#demoteNode(source);
-    else if (!nodeStatus.closed) this.availableTime = performance.now();
+    else if (!nodeStatus.closed && !Object.hasOwn(nodeStatus.regionStates, nodeStatus.region)) this.availableTime = performance.now();
     const version = nodeStatus.version?.clusterVersion ?? 0;
     const message = `the cluster version is ${version}, and this client needs ${MIN_CLUSTER_VERSION}`;
     this.#versionFailure = version < MIN_CLUSTER_VERSION ? new AttemptError(source.endpoint.name, status.UNAVAILABLE, message) : undefined;

@@ -64,11 +64,26 @@ test("a gateway that is not serving is left, and probed until it serves", async 
   await waitUntil(() => isPrimary(client, primary));
 });
 
-test("a loaded primary is left", async (context) => {
-  const [client, primary, standby] = await openPair(context);
-  context.mock.method(Math, "random", () => 0);
-  primary.advice.loadPercent = 100;
-  await waitUntil(() => isPrimary(client, standby));
+test("operations follow the routes as they change", async (context) => {
+  const nodes = Array.from({ length: 4 }, () => new ScriptedNode());
+  const client = await openClient(context, { us: nodes });
+  // The XXH64 of "a" is 0xd24ec4f1a98c6e5b, and that of "abc" is 0x44bc2cf5ad770999.
+  for (const routes of [[0, 1, 2, 3], [3, 2, 1, 0]] as const) {
+    for (const node of nodes) node.routes = routes.map((index) => `us-${index}`);
+    for (const [accountId, shard] of [["a", 3], ["abc", 1]] as const) {
+      await waitUntil(async () => {
+        const { id } = await client.createTransaction({ legs: [{ from: accountId, to: "us.b", amount: 1n }] });
+        return nodes[routes[shard]]?.listIds().includes(id) === true;
+      });
+    }
+  }
+});
+
+test("a region that is being retired gets no new ID", async (context) => {
+  const us = new ScriptedNode();
+  us.status.regionStates = { us: "draining" };
+  const client = await openClient(context, { us: [us], eu: [new ScriptedNode()] }, { failoverRegions: ["eu"], failoverTimeoutMs: 200 });
+  assert.match((await client.deposit(DEPOSIT)).id, /^eu\./);
 });
 
 test("a failover skips a region that is down, and ends when the home region opens", async (context) => {

@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { create, fromBinary, toBinary, type DescMethod, type Message, type MessageInitShape } from "@bufbuild/protobuf";
 import { Server, ServerCredentials, type sendUnaryData, type ServerDuplexStream, type UntypedHandleCall } from "@grpc/grpc-js";
-import { Client, Ledger, NodeStatusSchema, ResultBatchSchema, ResultSchema, Status } from "@woodhaven/escrowdb";
+import { Client, GatewayRoutesSchema, Ledger, NodeStatusSchema, ResultBatchSchema, ResultSchema, Status } from "@woodhaven/escrowdb";
 import type { ClientOptions, Endpoints, Operation, OperationBatch, OperationErrorSchema } from "@woodhaven/escrowdb";
 
 export type Response = MessageInitShape<typeof ResultSchema>["response"];
@@ -20,12 +20,13 @@ export function newError(error: MessageInitShape<typeof OperationErrorSchema>): 
   return { case: "error", value: error };
 }
 
-/** A gateway that answers Execute and GetStatus as a test says. */
+/** A gateway that answers Execute, GetStatus and GetGatewayRoutes as a test says. */
 export class ScriptedNode {
   /** Returns undefined to leave the operation unanswered. */
   handleOperation: (operation: Operation) => Response = confirmWrite;
-  advice: { notServing?: boolean; loadPercent?: number } = {};
-  status = create(NodeStatusSchema, { ready: true, version: { clusterVersion: 6 } });
+  advice: { notServing?: boolean } = {};
+  routes: string[] = [];
+  status = create(NodeStatusSchema, { region: "us", ready: true, version: { clusterVersion: 6 } });
   isPaused = false;
   probeCount = 0;
   readonly batches: OperationBatch[] = [];
@@ -48,6 +49,9 @@ export class ScriptedNode {
     });
     this.#register(Ledger.method.getStatus, "unary", (_: unknown, respond: sendUnaryData<object>) => {
       if (!this.isPaused) respond(null, this.status);
+    });
+    this.#register(Ledger.method.getGatewayRoutes, "unary", (_: unknown, respond: sendUnaryData<object>) => {
+      if (!this.isPaused) respond(null, create(GatewayRoutesSchema, { gateways: this.routes }));
     });
     context.after(() => this.server.forceShutdown());
     return `127.0.0.1:${await promisify(this.server.bindAsync.bind(this.server))("127.0.0.1:0", ServerCredentials.createInsecure())}`;

@@ -234,6 +234,10 @@ func requireCoverage(t *testing.T, merged string, parts ...string) {
 func (a *apiTest) testAdministration(t *testing.T) {
 	account := a.openAccount(t, "administration", 1)
 	require.Equal(t, "eu", requireResponse[pb.NodeStatus](t, a.eu, "GetStatus", new(pb.GetStatusRequest)).Region)
+	waitUntil(t, "there is a route for each shard", func() bool {
+		routes := requireResponse[pb.GatewayRoutes](t, a.us, "GetGatewayRoutes", &pb.GetGatewayRoutesRequest{ClientId: math.MaxUint64})
+		return len(routes.Gateways) == devcluster.DefaultShardCount
+	})
 	audit := requireResponse[pb.Audit](t, a.us, "GetAudit", new(pb.GetAuditRequest))
 	require.Equal(t, audit.Totals[0].NetInflow, audit.Totals[0].BalanceSum)
 	configuration := requireResponse[pb.Configuration](t, a.us, "GetConfiguration", new(pb.GetConfigurationRequest))

@@ -161,10 +161,13 @@ func (c *openClient) callMethod(ctx context.Context, request proto.Message, opti
 
 // callNode runs the methods for which the SDK's user chooses the node.
 func (c *openClient) callNode(ctx context.Context, request proto.Message) (response proto.Message, err error) {
-	err = client.CallNode(ctx, c.endpoints, c.endpoints.Regions[c.GetRegion()].Nodes[0].GRPC, func(ctx context.Context, node pb.LedgerClient) (err error) {
+	nodes := c.endpoints.Regions[c.GetRegion()].Nodes
+	err = client.CallNode(ctx, c.endpoints, nodes[len(nodes)-1].GRPC, func(ctx context.Context, node pb.LedgerClient) (err error) {
 		switch r := request.(type) {
 		case *pb.GetStatusRequest:
 			response, err = node.GetStatus(ctx, r)
+		case *pb.GetGatewayRoutesRequest:
+			response, err = node.GetGatewayRoutes(ctx, r)
 		case *pb.GetConfigurationRequest:
 			response, err = node.GetConfiguration(ctx, r)
 		case *pb.Configuration:

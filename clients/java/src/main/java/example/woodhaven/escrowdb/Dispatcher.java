@@ -138,7 +138,7 @@ final class Dispatcher {
       return;
     }
     Region region = failover.selectRegion(call);
-    Link link = region.selectLink(call.lastLink);
+    Link link = region.selectLink(call.request, call.lastLink);
     if (link == null || call.needsId() && !failover.canMintId()) {
       region.findRejection().ifPresentOrElse(rejection -> handleFailure(call, null, rejection), () -> waitingCalls.add(call));
       return;

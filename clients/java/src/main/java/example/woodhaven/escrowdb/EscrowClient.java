@@ -15,9 +15,11 @@ import example.woodhaven.escrowdb.v1.CreateTransactionRequest;
 import example.woodhaven.escrowdb.v1.DepositRequest;
 import example.woodhaven.escrowdb.v1.Entry;
 import example.woodhaven.escrowdb.v1.FreezeRequest;
+import example.woodhaven.escrowdb.v1.GatewayRoutes;
 import example.woodhaven.escrowdb.v1.GetAccountRequest;
 import example.woodhaven.escrowdb.v1.GetAuditRequest;
 import example.woodhaven.escrowdb.v1.GetBalanceRequest;
+import example.woodhaven.escrowdb.v1.GetGatewayRoutesRequest;
 import example.woodhaven.escrowdb.v1.GetHoldRequest;
 import example.woodhaven.escrowdb.v1.GetPaymentRequest;
 import example.woodhaven.escrowdb.v1.GetStatementRequest;
@@ -223,6 +225,11 @@ public final class EscrowClient implements AutoCloseable {
   /** Sums all accounts of the home region. */
   public CompletableFuture<Audit> getAudit(GetAuditRequest request) {
     return call(request, Audit.getDefaultInstance());
+  }
+
+  /** Returns the gateways for a client ID. The client follows routes of its own without this call. */
+  public CompletableFuture<GatewayRoutes> getGatewayRoutes(GetGatewayRoutesRequest request) {
+    return call(request, GatewayRoutes.getDefaultInstance());
   }
 
   /** Describes a node of the home region. */

@@ -49,7 +49,6 @@ final class Link extends ClientCall.Listener<ResultBatch> {
   ResultBatch advice = ResultBatch.getDefaultInstance();
   /** Null until the first answer. */
   NodeStatus status;
-  long roundTripMillis;
   private final Dispatcher dispatcher;
   private final RevokingTrustManager trustManager;
   private final ClientCall<OperationBatch, ResultBatch> stream;
@@ -121,14 +120,6 @@ final class Link extends ClientCall.Listener<ResultBatch> {
     return attempts.isEmpty() && unsent.isEmpty() && unaryAttempts.isEmpty();
   }
 
-  boolean isProbing() {
-    return isProbing;
-  }
-
-  long getCost() {
-    return advice.getLoadPercent() + advice.getStallPercent() + roundTripMillis;
-  }
-
   void markStatusStale() {
     isStatusStale = true;
   }
@@ -163,7 +154,7 @@ final class Link extends ClientCall.Listener<ResultBatch> {
     }
   }
 
-  private void startUnaryAttempt(UnaryAttempt attempt) {
+  void startUnaryAttempt(UnaryAttempt attempt) {
     unaryAttempts.add(attempt);
     attempt.sendRequest("0");
   }
@@ -225,7 +216,7 @@ final class Link extends ClientCall.Listener<ResultBatch> {
 
   private void finishProbe() {
     isProbing = false;
-    roundTripMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - probeTimeNanos);
+    long roundTripMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - probeTimeNanos);
     minRoundTripMillis = hasAnswered() ? Math.min(minRoundTripMillis, roundTripMillis) : roundTripMillis;
     if (++answeredProbeCount == 1) {
       sendProbe(); // The first round trip has included the handshakes.

@@ -13,11 +13,13 @@ final class Node {
   final boolean isGateway;
   /** A random rank, which spreads the clients over the nodes. */
   final double rank = ThreadLocalRandom.current().nextDouble();
-  /** The number of connections in a row that have failed or were slow, and the monitor's time at which the last one was closed. */
+  /** The number of connections in a row that have failed, and the monitor's time at which the last one was closed. */
   int failureCount;
   long closeTimeMillis;
   /** Why the last connection was closed, or null if a later one has answered. */
   Failure failure;
+  /** Empty until a status has listed the address. */
+  String name = "";
   boolean wasInStatus;
 
   Node(String address, boolean isGateway) {

@@ -1,22 +1,22 @@
 package example.woodhaven.escrowdb;
 
+import com.google.protobuf.Message;
 import example.woodhaven.escrowdb.v1.NodeAddress;
 import example.woodhaven.escrowdb.v1.NodeStatus;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Chooses the nodes of one region. It keeps two healthy links: the primary, which gets all calls, and the standby. With a single address,
+ * Chooses the nodes of one region. It keeps links to the gateways of its routes, and at least two healthy ones. With a single address,
  * as of a load balancer, both go to that. Only the client's event loop uses it.
  */
 final class Region {
   private static final int HEALTHY_LINK_COUNT = 2;
+  /** It does not count the links of the routes. */
   private static final int MAX_LINK_COUNT = 8;
   /** How long a link may be unhealthy before another is opened beside it: with a healthy one left, and without. A handshake costs a node 30 requests. */
   private static final long REPLACEMENT_DELAY_MILLIS = 1000;
@@ -26,21 +26,15 @@ final class Region {
   private static final long CONNECT_TIMEOUT_MILLIS = 33_000;
   private static final long MAX_RECONNECT_DELAY_MILLIS = 20_000;
   private static final long IDLE_TIMEOUT_MILLIS = 10_000;
-  private static final long REVIEW_INTERVAL_MILLIS = 3000;
-  private static final int MIN_COST_DIFFERENCE = 15;
-  private static final double SWAP_PROBABILITY = 0.25;
-  private static final int SLOW_STALL_PERCENT = 10;
 
   final String name;
   private final Dispatcher dispatcher;
   private final Map<String, Node> nodes = new LinkedHashMap<>();
-  /** The first healthy one is the primary. */
+  /** The first healthy one gets the calls that have no route. */
   private final List<Link> links = new ArrayList<>();
   private long configurationVersion;
   private long neededTimeMillis = -IDLE_TIMEOUT_MILLIS;
-  private long reviewTimeMillis = drawReviewInterval();
-  private boolean isUsedSinceReview;
-  private boolean isReviewing;
+  private final Routes routes = new Routes();
 
   Region(Dispatcher dispatcher, String name, List<Node> listedNodes) {
     this.dispatcher = dispatcher;
@@ -56,7 +50,7 @@ final class Region {
   /** Reports whether the region takes writes. */
   boolean isAvailable() {
     for (Link link : links) {
-      if (link.isHealthy() && link.status != null && !link.status.getClosed()) {
+      if (link.isHealthy() && link.status != null && !link.status.getClosed() && !link.status.containsRegionStates(name)) {
         return true;
       }
     }
@@ -67,18 +61,21 @@ final class Region {
     return links.stream().anyMatch(Link::isResponsive);
   }
 
-  /** Returns the link for an attempt that follows one on previous, or null if no node answers. */
-  Link selectLink(Link previous) {
+  /** Returns the link for an attempt of request that follows one on previous, or null if no node answers. */
+  Link selectLink(Message request, Link previous) {
     markNeeded();
-    isUsedSinceReview = true;
+    String routedName = routes.getGatewayName(request);
     Link best = null;
     int bestScore = -1;
     for (Link link : links) {
-      int score = (link.isHealthy() ? 2 : 0) + (link == previous ? 0 : 1);
+      int score = (link.isHealthy() ? 4 : 0) + (link == previous ? 0 : 2) + (link.node.name.equals(routedName) ? 1 : 0);
       if (link.isResponsive() && score > bestScore) {
         best = link;
         bestScore = score;
       }
+    }
+    if (best != null && best.node.isGateway) {
+      routes.refreshIfDue(best);
     }
     return best;
   }
@@ -110,7 +107,9 @@ final class Region {
     nodes.values().removeIf(node -> node.wasInStatus && node.failure != null && !addresses.contains(node.address));
     for (NodeAddress entry : status.getNodesList()) {
       if (Node.isAddress(entry.getGrpcAddress())) {
-        nodes.computeIfAbsent(entry.getGrpcAddress(), address -> new Node(address, entry.getGateway())).wasInStatus = true;
+        Node node = nodes.computeIfAbsent(entry.getGrpcAddress(), address -> new Node(address, entry.getGateway()));
+        node.name = entry.getName();
+        node.wasInStatus = true;
       }
     }
   }
@@ -118,8 +117,7 @@ final class Region {
   void removeLink(Link link, Failure failure) {
     links.remove(link);
     if (failure != Failure.UNNEEDED) {
-      boolean hasWorked = link.hasAnswered() && link.advice.getStallPercent() < SLOW_STALL_PERCENT;
-      link.node.failureCount = hasWorked ? 1 : link.node.failureCount + 1;
+      link.node.failureCount = link.hasAnswered() ? 1 : link.node.failureCount + 1;
       link.node.failure = failure;
       link.node.closeTimeMillis = dispatcher.timeMillis;
     }
@@ -142,22 +140,27 @@ final class Region {
         healthy.add(link);
       }
     }
-    // The primary stays first, so that a link which has recovered does not take over. Gateways precede the other nodes.
-    healthy.sort(Comparator.comparing(link -> !link.node.isGateway));
+    // A link which has recovered does not take over. The gateways of the routes precede the others, and those the other nodes.
+    healthy.sort(Comparator.comparing((Link link) -> !routes.includes(link.node)).thenComparing(link -> !link.node.isGateway));
     links.removeAll(healthy);
     links.addAll(0, healthy);
     closeSurplusLinks(healthy.size());
     openMissingLinks(healthy.size());
-    if (healthy.size() >= HEALTHY_LINK_COUNT) {
-      reviewPair(links.get(0), links.get(1));
+    if (healthy.size() == HEALTHY_LINK_COUNT && links.size() == HEALTHY_LINK_COUNT && !links.get(1).node.isGateway) {
+      openBestLink(false, true);
+    }
+    for (Node node : nodes.values()) {
+      if (routes.includes(node) && node.isDue(dispatcher.timeMillis, REPLACEMENT_DELAY_MILLIS) && countLinks(node) == 0) {
+        openLink(node);
+      }
     }
   }
 
   private void closeSurplusLinks(int healthyCount) {
     for (Link link : List.copyOf(links.subList(Math.min(healthyCount, HEALTHY_LINK_COUNT), links.size()))) {
-      boolean isSlotNeeded = links.size() >= MAX_LINK_COUNT;
+      boolean isSlotNeeded = countUnroutedLinks() >= MAX_LINK_COUNT;
       long timeoutMillis = link.hasAnswered() || isSlotNeeded || healthyCount >= HEALTHY_LINK_COUNT ? UNHEALTHY_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS;
-      if (link.isHealthy() && link.isIdle()) {
+      if (link.isHealthy() && link.isIdle() && (!routes.includes(link.node) || countLinks(link.node) > 1)) {
         link.closeLink(Failure.UNNEEDED);
       } else if (link.getUnhealthyMillis() >= timeoutMillis && (!link.isResponsive() || isSlotNeeded || healthyCount >= HEALTHY_LINK_COUNT)) {
         link.closeLink(Failure.fromMessage(link.node.address, (link.isResponsive() ? "not serving" : "no answer") + " for " + timeoutMillis + " ms"));
@@ -171,7 +174,7 @@ final class Region {
     for (Link link : links) {
       expectedCount += link.getUnhealthyMillis() < delayMillis ? 1 : 0;
     }
-    while (expectedCount < HEALTHY_LINK_COUNT && links.size() < MAX_LINK_COUNT && openBestLink(healthyCount == 0, false)) {
+    while (expectedCount < HEALTHY_LINK_COUNT && countUnroutedLinks() < MAX_LINK_COUNT && openBestLink(healthyCount == 0, false)) {
       expectedCount++;
     }
   }
@@ -185,40 +188,21 @@ final class Region {
         .filter(node -> node.isDue(dispatcher.timeMillis, maxDelayMillis) && (node.isGateway || !needsGateway) && countLinks(node) < maxLinksPerNode)
         .min(Comparator.comparingLong(this::countLinks).thenComparingLong(node -> node.failure == null ? -1 : node.closeTimeMillis)
             .thenComparing(node -> !node.isGateway).thenComparingDouble(node -> node.rank));
-    best.ifPresent(node -> {
-      Link link = new Link(dispatcher, this, node);
-      links.add(link);
-      link.openStream();
-    });
+    best.ifPresent(this::openLink);
     return best.isPresent();
+  }
+
+  private void openLink(Node node) {
+    Link link = new Link(dispatcher, this, node);
+    links.add(link);
+    link.openStream();
+  }
+
+  private long countUnroutedLinks() {
+    return links.stream().filter(link -> !routes.includes(link.node)).count();
   }
 
   private long countLinks(Node node) {
     return links.stream().filter(link -> link.node == node).count();
-  }
-
-  /** Probes both links about every REVIEW_INTERVAL_MILLIS while the client is in use, and then compares them. */
-  private void reviewPair(Link primary, Link standby) {
-    if (isReviewing && !primary.isProbing() && !standby.isProbing()) {
-      isReviewing = false;
-      boolean isCheaper = primary.getCost() - standby.getCost() >= MIN_COST_DIFFERENCE && primary.node.isGateway == standby.node.isGateway;
-      if (isCheaper && ThreadLocalRandom.current().nextDouble() < SWAP_PROBABILITY) {
-        Collections.swap(links, 0, 1);
-      } else if (standby.advice.getStallPercent() >= SLOW_STALL_PERCENT && standby.isIdle() && nodes.size() > HEALTHY_LINK_COUNT) {
-        standby.closeLink(Failure.fromMessage(standby.node.address, "stall_percent is " + standby.advice.getStallPercent()));
-      } else if (!standby.node.isGateway && links.size() == HEALTHY_LINK_COUNT) {
-        openBestLink(false, true);
-      }
-    } else if (isUsedSinceReview && dispatcher.timeMillis >= reviewTimeMillis) {
-      reviewTimeMillis = dispatcher.timeMillis + drawReviewInterval();
-      isUsedSinceReview = false;
-      isReviewing = true;
-      primary.sendProbe();
-      standby.sendProbe();
-    }
-  }
-
-  private static long drawReviewInterval() {
-    return ThreadLocalRandom.current().nextLong(REVIEW_INTERVAL_MILLIS / 2, REVIEW_INTERVAL_MILLIS * 3 / 2);
   }
 }

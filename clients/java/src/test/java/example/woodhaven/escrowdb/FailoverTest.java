@@ -3,6 +3,7 @@ package example.woodhaven.escrowdb;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import example.woodhaven.escrowdb.v1.GatewayRoutes;
 import example.woodhaven.escrowdb.v1.ListEntriesRequest;
 import example.woodhaven.escrowdb.v1.ListEntriesResponse;
 import example.woodhaven.escrowdb.v1.NodeAddress;
@@ -10,7 +11,6 @@ import example.woodhaven.escrowdb.v1.ResultBatch;
 import example.woodhaven.escrowdb.v1.WriteResponse;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,20 +64,22 @@ final class FailoverTest extends ClientFixture {
 
   /** A review moves a client only with a probability of a quarter, so the test waits for the first of many. */
   @Test
-  void stallingGatewayIsLeft() throws InterruptedException {
-    second.advice = ResultBatch.newBuilder().setNotServing(true).build();
-    List<EscrowClient> clients = new ArrayList<>();
-    for (int index = 0; index < 20; index++) {
-      clients.add(openClient(new ClientOptions(), formatRegion("us", formatNode(first, true), formatNode(second, true))));
-      waitUntilPrimary(clients.get(index), first);
+  void operationsFollowTheRoutesAsTheyChange() throws InterruptedException {
+    first.status = first.status.toBuilder()
+        .addNodes(NodeAddress.newBuilder().setName("first").setGrpcAddress("127.0.0.1:" + first.getPort()).setGateway(true))
+        .addNodes(NodeAddress.newBuilder().setName("second").setGrpcAddress("127.0.0.1:" + second.getPort()).setGateway(true)).build();
+    second.status = first.status;
+    EscrowClient client = openClient(new ClientOptions(), formatRegion("us", formatNode(first, true), formatNode(second, true)));
+    for (List<FakeNode> order : List.of(List.of(first, second), List.of(second, first))) {
+      first.routes = GatewayRoutes.newBuilder().addAllGateways(order.stream().map(node -> node == first ? "first" : "second").toList()).build();
+      second.routes = first.routes;
+      // The XXH64 of "abc" is 0x44bc2cf5ad770999, and that of "a" is 0xd24ec4f1a98c6e5b.
+      waitUntil(() -> {
+        String lowerId = client.deposit(DEPOSIT.toBuilder().setAccountId("abc").build()).join().getId();
+        String upperId = client.deposit(DEPOSIT.toBuilder().setAccountId("a").build()).join().getId();
+        return order.get(0).listIds().contains(lowerId) && order.get(1).listIds().contains(upperId);
+      });
     }
-    second.batches.clear();
-    second.advice = ResultBatch.getDefaultInstance();
-    first.advice = ResultBatch.newBuilder().setLoadPercent(90).setStallPercent(40).build();
-    waitUntil(() -> {
-      clients.forEach(client -> client.deposit(DEPOSIT).join());
-      return !second.batches.isEmpty();
-    });
   }
 
   @Test

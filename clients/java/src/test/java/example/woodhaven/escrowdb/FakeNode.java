@@ -1,6 +1,8 @@
 package example.woodhaven.escrowdb;
 
 import com.google.protobuf.Message;
+import example.woodhaven.escrowdb.v1.GatewayRoutes;
+import example.woodhaven.escrowdb.v1.GetGatewayRoutesRequest;
 import example.woodhaven.escrowdb.v1.GetStatusRequest;
 import example.woodhaven.escrowdb.v1.NodeStatus;
 import example.woodhaven.escrowdb.v1.Operation;
@@ -34,6 +36,7 @@ final class FakeNode implements AutoCloseable {
   volatile BiConsumer<Message, ServerCall<Message, Message>> unaryScript;
   volatile NodeStatus status = NodeStatus.newBuilder().setReady(true).build();
   volatile ResultBatch advice = ResultBatch.getDefaultInstance();
+  volatile GatewayRoutes routes = GatewayRoutes.getDefaultInstance();
   volatile boolean isPaused;
   private final Server server;
 
@@ -41,6 +44,7 @@ final class FakeNode implements AutoCloseable {
   FakeNode(SslContext tls, Message... unaryTypes) throws IOException {
     ServerServiceDefinition.Builder service = ServerServiceDefinition.builder("escrowdb.v1.Ledger").addMethod(Methods.EXECUTE, this::serveStream);
     addUnary(service, GetStatusRequest.getDefaultInstance(), NodeStatus.getDefaultInstance(), (request, call) -> sendResponse(call, status));
+    addUnary(service, GetGatewayRoutesRequest.getDefaultInstance(), GatewayRoutes.getDefaultInstance(), (request, call) -> sendResponse(call, routes));
     for (int index = 0; index < unaryTypes.length; index += 2) {
       addUnary(service, unaryTypes[index], unaryTypes[index + 1], (request, call) -> unaryScript.accept(request, call));
     }
