@@ -28,7 +28,7 @@ var (
 	ErrInvalid = errors.New("invalid request")
 	// ErrRestored means that the call refers to something that the restore of a region has lost, and was not executed. If that
 	// is a write in the client's consistency token, the client has replaced the token, and the read can be repeated. If it is a
-	// feed cursor, the consumer must rebuild; see [Client.FollowChanges]. A write that the restore may have kept
+	// feed cursor, the consumer must rewind; see [Client.FollowChanges]. A write that the restore may have kept
 	// ends with an [UnknownOutcomeError] instead.
 	ErrRestored = errors.New("lost in a restore")
 	// ErrUnauthorized means that the bearer token is wrong or does not permit the call, which was not executed.

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -59,27 +61,33 @@ func (c *Client) GetBalance(ctx context.Context, accountID string, at time.Time,
 func (c *Client) ListChanges(
 	ctx context.Context, request *pb.ListChangesRequest, options ...CallOption,
 ) (*pb.ListChangesResponse, error) {
-	return callUnary(ctx, c, pb.LedgerClient.ListChanges, request, c.options.AttemptTimeout, options)
+	page, err := callUnary(ctx, c, pb.LedgerClient.ListChanges, request, c.options.AttemptTimeout, options)
+	if err == nil && request.GetPartition() != "" && page.GetPartition() == "" {
+		return nil, fmt.Errorf("%w: a node has ignored the partition, which needs cluster version 6", ErrUnavailable)
+	}
+	return page, err
 }
 
 // FollowChanges yields the pages of the change feed from cursor, empty ones included, until an error or the end of
 // ctx, which it yields as an error. To process each change once, store a page's NextCursor atomically with its effects.
-// [ErrRestored] means that a region was restored: discard all that the feed gave, and follow it from the empty cursor.
+// After a restore, or with a cursor of another region, the error's [GetErrorDetails] have a Rewind: discard the changes after its Time,
+// and follow the feed from its Cursor.
 func (c *Client) FollowChanges(ctx context.Context, cursor string, options ...CallOption) iter.Seq2[*pb.ListChangesResponse, error] {
-	return c.followChanges(ctx, cursor, nil, options)
+	return c.FollowChangesFrom(ctx, &pb.ListChangesRequest{Cursor: cursor}, options...)
 }
 
 // FollowChangesSince is [Client.FollowChanges] for the changes whose time is at or after start. Its cursors keep that bound.
 func (c *Client) FollowChangesSince(ctx context.Context, start time.Time, options ...CallOption) iter.Seq2[*pb.ListChangesResponse, error] {
-	return c.followChanges(ctx, "", timestamppb.New(start), options)
+	return c.FollowChangesFrom(ctx, &pb.ListChangesRequest{StartTime: timestamppb.New(start)}, options...)
 }
 
-func (c *Client) followChanges(
-	ctx context.Context, cursor string, start *timestamppb.Timestamp, options []CallOption,
-) iter.Seq2[*pb.ListChangesResponse, error] {
+// FollowChangesFrom is [Client.FollowChanges] from the page of first on, which may select a Partition. Without a PageSize, the pages are as
+// large as the link allows.
+func (c *Client) FollowChangesFrom(ctx context.Context, first *pb.ListChangesRequest, options ...CallOption) iter.Seq2[*pb.ListChangesResponse, error] {
 	return func(yield func(*pb.ListChangesResponse, error) bool) {
-		request := &pb.ListChangesRequest{Cursor: cursor, StartTime: start}
-		for sizer := newPageSizer(0, MaxFeedPageSize); ; {
+		request := new(pb.ListChangesRequest)
+		proto.Merge(request, first)
+		for sizer := newPageSizer(request.PageSize, MaxFeedPageSize); ; {
 			var page *pb.ListChangesResponse
 			err := sizer.readPage(ctx, c, func(pageSize int32) (err error) {
 				request.PageSize = pageSize

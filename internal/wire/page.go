@@ -23,4 +23,6 @@ func (p *FeedPage) DecodePayments() []*pb.Payment {
 }
 
 // IsDelegable reports whether a leader may answer r with a position, and so leave it to a follower.
-func (r *Request) IsDelegable() bool { return r.Operation == Operation_READ_ACCOUNTS }
+func (r *Request) IsDelegable() bool {
+	return r.Operation == Operation_READ_ACCOUNTS || r.Operation == Operation_READ_ARRIVALS
+}

@@ -69,7 +69,7 @@ const (
 	Operation_GET_HOLD Operation = 17
 	// account, statement, page_size (0 for balances only), newest_first; returns statement.
 	Operation_GET_STATEMENT Operation = 18
-	// position.feed_positions (none for the start), position.feed_start, page_size (0 to skip to the end); returns feed.
+	// position.feed_positions (none for the start), position.feed_start, position.feed_partition, page_size (0 to skip to the end); returns feed.
 	Operation_LIST_CHANGES Operation = 19
 	// account, hint.
 	Operation_SET_HINT Operation = 24
@@ -93,7 +93,7 @@ const (
 	Operation_READ_AT_CUT Operation = 35
 	// position, cut_off; returns shard_audit. Any replica serves it.
 	Operation_AUDIT_AT_CUT Operation = 36
-	// page_start, page_size, position.feed_start; returns feed.
+	// page_start, page_size, position.feed_start, position.feed_partition; returns feed, or from cluster version 6 a position for is_delegated.
 	Operation_READ_ARRIVALS Operation = 40
 	// cut_off, account_range, page_size; returns account_page, or a position for is_delegated. Cluster version 6.
 	Operation_READ_ACCOUNTS Operation = 141
@@ -1922,9 +1922,13 @@ type FeedPage struct {
 	Positions []uint64 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
 	HasMore   bool     `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// From a gateway: the number of restores of all regions.
-	RestoreCount  uint32 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreCount uint32 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	// No arrival from the last of a shard's positions on, and none from a gateway's positions on, has at most this timestamp.
+	FinalTimestamp uint64 `protobuf:"fixed64,5,opt,name=final_timestamp,json=finalTimestamp,proto3" json:"final_timestamp,omitempty"`
+	// From a gateway: config.Cluster.GetRestoreLineage.
+	RestoreLineage []uint64 `protobuf:"fixed64,6,rep,packed,name=restore_lineage,json=restoreLineage,proto3" json:"restore_lineage,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedPage) Reset() {
@@ -1983,6 +1987,20 @@ func (x *FeedPage) GetRestoreCount() uint32 {
 		return x.RestoreCount
 	}
 	return 0
+}
+
+func (x *FeedPage) GetFinalTimestamp() uint64 {
+	if x != nil {
+		return x.FinalTimestamp
+	}
+	return 0
+}
+
+func (x *FeedPage) GetRestoreLineage() []uint64 {
+	if x != nil {
+		return x.RestoreLineage
+	}
+	return nil
 }
 
 type Response struct {
@@ -2600,6 +2618,14 @@ type Position struct {
 	RestoreCount uint32 `protobuf:"varint,9,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	// The feed omits the changes with an earlier timestamp.
 	FeedStart uint64 `protobuf:"fixed64,10,opt,name=feed_start,json=feedStart,proto3" json:"feed_start,omitempty"`
+	// The feed_start of the client, if a rewind has raised it. The core does not read it.
+	RequestedFeedStart *uint64 `protobuf:"fixed64,11,opt,name=requested_feed_start,json=requestedFeedStart,proto3,oneof" json:"requested_feed_start,omitempty"`
+	// Cluster version 6.
+	FeedPartition *Partition `protobuf:"bytes,12,opt,name=feed_partition,json=feedPartition,proto3" json:"feed_partition,omitempty"`
+	// The highest FeedPage.final_timestamp before feed_positions. The core does not read it.
+	FeedFinal uint64 `protobuf:"fixed64,13,opt,name=feed_final,json=feedFinal,proto3" json:"feed_final,omitempty"`
+	// The FeedPage.restore_lineage of feed_positions.
+	RestoreLineage []uint64 `protobuf:"fixed64,14,rep,packed,name=restore_lineage,json=restoreLineage,proto3" json:"restore_lineage,omitempty"`
 	// In the answer to GET_POSITION: the config.NodeID of a follower that has caught up, if there is one.
 	CurrentFollower *uint32 `protobuf:"varint,15,opt,name=current_follower,json=currentFollower,proto3,oneof" json:"current_follower,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -2683,6 +2709,34 @@ func (x *Position) GetFeedStart() uint64 {
 		return x.FeedStart
 	}
 	return 0
+}
+
+func (x *Position) GetRequestedFeedStart() uint64 {
+	if x != nil && x.RequestedFeedStart != nil {
+		return *x.RequestedFeedStart
+	}
+	return 0
+}
+
+func (x *Position) GetFeedPartition() *Partition {
+	if x != nil {
+		return x.FeedPartition
+	}
+	return nil
+}
+
+func (x *Position) GetFeedFinal() uint64 {
+	if x != nil {
+		return x.FeedFinal
+	}
+	return 0
+}
+
+func (x *Position) GetRestoreLineage() []uint64 {
+	if x != nil {
+		return x.RestoreLineage
+	}
+	return nil
 }
 
 func (x *Position) GetCurrentFollower() uint32 {
@@ -3126,12 +3180,14 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x01(\x01R\bprogress\x12\x1e\n" +
 	"\bnext_key\x18\x05 \x01(\rH\x00R\anextKey\x88\x01\x01\x121\n" +
 	"\x04next\x18\x06 \x01(\v2\x1d.escrowdb.wire.AccountListingR\x04nextB\v\n" +
-	"\t_next_key\"\x84\x01\n" +
+	"\t_next_key\"\xd6\x01\n" +
 	"\bFeedPage\x12\x1a\n" +
 	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xd6\x10\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\x12'\n" +
+	"\x0ffinal_timestamp\x18\x05 \x01(\x06R\x0efinalTimestamp\x12'\n" +
+	"\x0frestore_lineage\x18\x06 \x03(\x06R\x0erestoreLineage\"\xd6\x10\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -3205,7 +3261,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bcurrency\x18\x02 \x01(\rR\bcurrency\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x06R\x05clock\x12\x1c\n" +
 	"\tsuccessor\x18x \x01(\tR\tsuccessor\x12+\n" +
-	"\x11closure_timestamp\x18y \x01(\x06R\x10closureTimestamp\"\xbb\x02\n" +
+	"\x11closure_timestamp\x18y \x01(\x06R\x10closureTimestamp\"\x94\x04\n" +
 	"\bPosition\x12\x1d\n" +
 	"\n" +
 	"cut_number\x18\x01 \x01(\x04R\tcutNumber\x12\x10\n" +
@@ -3216,8 +3272,14 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\rrestore_count\x18\t \x01(\rR\frestoreCount\x12\x1d\n" +
 	"\n" +
 	"feed_start\x18\n" +
-	" \x01(\x06R\tfeedStart\x12.\n" +
-	"\x10current_follower\x18\x0f \x01(\rH\x00R\x0fcurrentFollower\x88\x01\x01B\x13\n" +
+	" \x01(\x06R\tfeedStart\x125\n" +
+	"\x14requested_feed_start\x18\v \x01(\x06H\x00R\x12requestedFeedStart\x88\x01\x01\x12?\n" +
+	"\x0efeed_partition\x18\f \x01(\v2\x18.escrowdb.wire.PartitionR\rfeedPartition\x12\x1d\n" +
+	"\n" +
+	"feed_final\x18\r \x01(\x06R\tfeedFinal\x12'\n" +
+	"\x0frestore_lineage\x18\x0e \x03(\x06R\x0erestoreLineage\x12.\n" +
+	"\x10current_follower\x18\x0f \x01(\rH\x01R\x0fcurrentFollower\x88\x01\x01B\x17\n" +
+	"\x15_requested_feed_startB\x13\n" +
 	"\x11_current_follower\"j\n" +
 	"\fCurrencySums\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x1f\n" +
@@ -3437,12 +3499,13 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	51, // 59: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
 	52, // 60: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
 	53, // 61: escrowdb.wire.AccountState.closure:type_name -> escrowdb.v1.Closure
-	24, // 62: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	15, // 62: escrowdb.wire.Position.feed_partition:type_name -> escrowdb.wire.Partition
+	24, // 63: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

@@ -578,6 +578,8 @@ type LedgerState struct {
 	Base *LocalBase `protobuf:"bytes,31,opt,name=base,proto3" json:"base,omitempty"`
 	// The arrival count and the timestamp of each ledger.timeMark, each less that of the mark before it.
 	TimeMarks []uint64 `protobuf:"varint,50,rep,packed,name=time_marks,json=timeMarks,proto3" json:"time_marks,omitempty"`
+	// The timestamp of each of those marks, less its final timestamp. Cluster version 6.
+	TimeMarkLags []uint64 `protobuf:"varint,51,rep,packed,name=time_mark_lags,json=timeMarkLags,proto3" json:"time_mark_lags,omitempty"`
 	// Absent before cluster version 6. The counts are then the initial ones.
 	Layout *Layout `protobuf:"bytes,60,opt,name=layout,proto3" json:"layout,omitempty"`
 	// The number of arrivals, at the end of their log, that have the wide format.
@@ -725,6 +727,13 @@ func (x *LedgerState) GetBase() *LocalBase {
 func (x *LedgerState) GetTimeMarks() []uint64 {
 	if x != nil {
 		return x.TimeMarks
+	}
+	return nil
+}
+
+func (x *LedgerState) GetTimeMarkLags() []uint64 {
+	if x != nil {
+		return x.TimeMarkLags
 	}
 	return nil
 }
@@ -3827,7 +3836,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\fR\x06region\x12*\n" +
-	"\x11shard_group_count\x18\x14 \x01(\rR\x0fshardGroupCount\"\xed\a\n" +
+	"\x11shard_group_count\x18\x14 \x01(\rR\x0fshardGroupCount\"\x93\b\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -3844,7 +3853,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\aarchive\x18\x1e \x01(\v2\x1b.escrowdb.wire.ArchiveStateR\aarchive\x12,\n" +
 	"\x04base\x18\x1f \x01(\v2\x18.escrowdb.wire.LocalBaseR\x04base\x12\x1d\n" +
 	"\n" +
-	"time_marks\x182 \x03(\x04R\ttimeMarks\x12-\n" +
+	"time_marks\x182 \x03(\x04R\ttimeMarks\x12$\n" +
+	"\x0etime_mark_lags\x183 \x03(\x04R\ftimeMarkLags\x12-\n" +
 	"\x06layout\x18< \x01(\v2\x15.escrowdb.wire.LayoutR\x06layout\x12,\n" +
 	"\x12wide_arrival_count\x18= \x01(\x04R\x10wideArrivalCount\x12D\n" +
 	"\freservations\x18Z \x03(\v2 .escrowdb.wire.StoredReservationR\freservations\x12A\n" +

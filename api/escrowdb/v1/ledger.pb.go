@@ -535,6 +535,8 @@ const (
 	ErrorCause_file_locked ErrorCause = 7
 	// The write has durability two_regions, and is decided in its own region. No second region has acknowledged it yet, so retry it.
 	ErrorCause_not_replicated ErrorCause = 15
+	// A restore has ended the cursor of the feed.
+	ErrorCause_feed_restored ErrorCause = 20
 )
 
 // Enum value maps for ErrorCause.
@@ -549,6 +551,7 @@ var (
 		6:  "concurrent_change",
 		7:  "file_locked",
 		15: "not_replicated",
+		20: "feed_restored",
 	}
 	ErrorCause_value = map[string]int32{
 		"cause_unspecified": 0,
@@ -560,6 +563,7 @@ var (
 		"concurrent_change": 6,
 		"file_locked":       7,
 		"not_replicated":    15,
+		"feed_restored":     20,
 	}
 )
 
@@ -4223,12 +4227,15 @@ func (x *ListAccountsResponse) GetProgress() float64 {
 type ListChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A next_cursor from this region, "latest" to start at the present, or empty to start at the first change. A cursor from
-	// before the restore of any region gets FAILED_PRECONDITION: discard what the feed gave, and start at the first change.
+	// before the restore of any region gets FAILED_PRECONDITION, and one of another region INVALID_ARGUMENT. Both have ErrorDetails.rewind.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Default 1000, at most 10000. A page also ends at 2 MiB.
 	PageSize int32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Lists only the changes whose time is at or after this one. Set it instead of cursor; later cursors keep it.
-	StartTime     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// `I/N` lists only the changes whose account_id is in part I, from 0, of N parts of the accounts. N is at most 1024. Later cursors keep it.
+	// Cluster version 6.
+	Partition     string `protobuf:"bytes,4,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4284,6 +4291,13 @@ func (x *ListChangesRequest) GetStartTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ListChangesRequest) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
 type ListChangesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Payment             `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -4291,8 +4305,13 @@ type ListChangesResponse struct {
 	NextCursor string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	// Read on at once. A page may be short or empty although more follow.
 	HasMore bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// Differs after each restore of any region. Changes that were read at different counts must not be combined.
-	RestoreCount  uint32 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	// Differs after each restore of any region. Changes that were read at different counts must not be combined, except through a FeedRewind.
+	RestoreCount uint32 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	// No later page has a change at or before this time, except the replay of a rights_change, which keeps its original time. It never decreases
+	// from one page to the next.
+	FinalTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=final_time,json=finalTime,proto3" json:"final_time,omitempty"`
+	// That of the request or its cursor. A node of an earlier release ignores the request's, and leaves this empty.
+	Partition     string `protobuf:"bytes,6,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4355,6 +4374,75 @@ func (x *ListChangesResponse) GetRestoreCount() uint32 {
 	return 0
 }
 
+func (x *ListChangesResponse) GetFinalTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FinalTime
+	}
+	return nil
+}
+
+func (x *ListChangesResponse) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+// FeedRewind tells a consumer of the feed how to continue when its cursor is no longer valid.
+type FeedRewind struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Discard the changes whose time is after this one, and keep the others.
+	Time *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	// Then continue with this cursor, which keeps the partition and the start_time.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRewind) Reset() {
+	*x = FeedRewind{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRewind) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRewind) ProtoMessage() {}
+
+func (x *FeedRewind) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRewind.ProtoReflect.Descriptor instead.
+func (*FeedRewind) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *FeedRewind) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *FeedRewind) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 type ListEntriesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -4370,7 +4458,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4382,7 +4470,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4483,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListEntriesRequest) GetAccountId() string {
@@ -4453,7 +4541,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4465,7 +4553,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4478,7 +4566,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Entry) GetPaymentId() string {
@@ -4576,7 +4664,7 @@ type ListEntriesResponse struct {
 
 func (x *ListEntriesResponse) Reset() {
 	*x = ListEntriesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4588,7 +4676,7 @@ func (x *ListEntriesResponse) String() string {
 func (*ListEntriesResponse) ProtoMessage() {}
 
 func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4601,7 +4689,7 @@ func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListEntriesResponse) GetEntries() []*Entry {
@@ -4634,7 +4722,7 @@ type PlacementHint struct {
 
 func (x *PlacementHint) Reset() {
 	*x = PlacementHint{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +4734,7 @@ func (x *PlacementHint) String() string {
 func (*PlacementHint) ProtoMessage() {}
 
 func (x *PlacementHint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4659,7 +4747,7 @@ func (x *PlacementHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementHint.ProtoReflect.Descriptor instead.
 func (*PlacementHint) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PlacementHint) GetAccountId() string {
@@ -4700,7 +4788,7 @@ type GetAuditRequest struct {
 
 func (x *GetAuditRequest) Reset() {
 	*x = GetAuditRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4712,7 +4800,7 @@ func (x *GetAuditRequest) String() string {
 func (*GetAuditRequest) ProtoMessage() {}
 
 func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4813,7 @@ func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetAuditRequest) GetTime() *timestamppb.Timestamp {
@@ -4748,7 +4836,7 @@ type CurrencyTotal struct {
 
 func (x *CurrencyTotal) Reset() {
 	*x = CurrencyTotal{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4760,7 +4848,7 @@ func (x *CurrencyTotal) String() string {
 func (*CurrencyTotal) ProtoMessage() {}
 
 func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4773,7 +4861,7 @@ func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencyTotal.ProtoReflect.Descriptor instead.
 func (*CurrencyTotal) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CurrencyTotal) GetCurrency() string {
@@ -4817,7 +4905,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4829,7 +4917,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4842,7 +4930,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Audit) GetTotals() []*CurrencyTotal {
@@ -4897,7 +4985,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4909,7 +4997,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4922,7 +5010,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetStatusRequest) GetHotAccountCount() uint32 {
@@ -4942,7 +5030,7 @@ type GetGatewayRoutesRequest struct {
 
 func (x *GetGatewayRoutesRequest) Reset() {
 	*x = GetGatewayRoutesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4954,7 +5042,7 @@ func (x *GetGatewayRoutesRequest) String() string {
 func (*GetGatewayRoutesRequest) ProtoMessage() {}
 
 func (x *GetGatewayRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4967,7 +5055,7 @@ func (x *GetGatewayRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGatewayRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetGatewayRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetGatewayRoutesRequest) GetClientId() uint64 {
@@ -4990,7 +5078,7 @@ type GatewayRoutes struct {
 
 func (x *GatewayRoutes) Reset() {
 	*x = GatewayRoutes{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5002,7 +5090,7 @@ func (x *GatewayRoutes) String() string {
 func (*GatewayRoutes) ProtoMessage() {}
 
 func (x *GatewayRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5015,7 +5103,7 @@ func (x *GatewayRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayRoutes.ProtoReflect.Descriptor instead.
 func (*GatewayRoutes) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GatewayRoutes) GetGateways() []string {
@@ -5044,7 +5132,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5056,7 +5144,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5069,7 +5157,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *HotAccount) GetId() string {
@@ -5124,7 +5212,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5136,7 +5224,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5149,7 +5237,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReplicaStatus) GetGroup() string {
@@ -5298,7 +5386,7 @@ type RetirementStatus struct {
 
 func (x *RetirementStatus) Reset() {
 	*x = RetirementStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5310,7 +5398,7 @@ func (x *RetirementStatus) String() string {
 func (*RetirementStatus) ProtoMessage() {}
 
 func (x *RetirementStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5323,7 +5411,7 @@ func (x *RetirementStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirementStatus.ProtoReflect.Descriptor instead.
 func (*RetirementStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RetirementStatus) GetLifecycleVersion() uint32 {
@@ -5418,7 +5506,7 @@ type PeerRegionStatus struct {
 
 func (x *PeerRegionStatus) Reset() {
 	*x = PeerRegionStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5430,7 +5518,7 @@ func (x *PeerRegionStatus) String() string {
 func (*PeerRegionStatus) ProtoMessage() {}
 
 func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5443,7 +5531,7 @@ func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRegionStatus.ProtoReflect.Descriptor instead.
 func (*PeerRegionStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PeerRegionStatus) GetRegion() string {
@@ -5503,7 +5591,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5515,7 +5603,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5528,7 +5616,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 type Configuration struct {
@@ -5541,7 +5629,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5553,7 +5641,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5566,7 +5654,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Configuration) GetContent() string {
@@ -5584,7 +5672,7 @@ type ApplyConfigurationResponse struct {
 
 func (x *ApplyConfigurationResponse) Reset() {
 	*x = ApplyConfigurationResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5596,7 +5684,7 @@ func (x *ApplyConfigurationResponse) String() string {
 func (*ApplyConfigurationResponse) ProtoMessage() {}
 
 func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5609,7 +5697,7 @@ func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 type ListConfigurationChangesRequest struct {
@@ -5622,7 +5710,7 @@ type ListConfigurationChangesRequest struct {
 
 func (x *ListConfigurationChangesRequest) Reset() {
 	*x = ListConfigurationChangesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5634,7 +5722,7 @@ func (x *ListConfigurationChangesRequest) String() string {
 func (*ListConfigurationChangesRequest) ProtoMessage() {}
 
 func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5647,7 +5735,7 @@ func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListConfigurationChangesRequest) GetPageToken() string {
@@ -5673,7 +5761,7 @@ type ConfigurationChange struct {
 
 func (x *ConfigurationChange) Reset() {
 	*x = ConfigurationChange{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5685,7 +5773,7 @@ func (x *ConfigurationChange) String() string {
 func (*ConfigurationChange) ProtoMessage() {}
 
 func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5698,7 +5786,7 @@ func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
 func (*ConfigurationChange) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ConfigurationChange) GetVersion() uint64 {
@@ -5748,7 +5836,7 @@ type ListConfigurationChangesResponse struct {
 
 func (x *ListConfigurationChangesResponse) Reset() {
 	*x = ListConfigurationChangesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5760,7 +5848,7 @@ func (x *ListConfigurationChangesResponse) String() string {
 func (*ListConfigurationChangesResponse) ProtoMessage() {}
 
 func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5773,7 +5861,7 @@ func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListConfigurationChangesResponse) GetChanges() []*ConfigurationChange {
@@ -5824,7 +5912,7 @@ type AnsweredWrite struct {
 
 func (x *AnsweredWrite) Reset() {
 	*x = AnsweredWrite{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5836,7 +5924,7 @@ func (x *AnsweredWrite) String() string {
 func (*AnsweredWrite) ProtoMessage() {}
 
 func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5849,7 +5937,7 @@ func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnsweredWrite.ProtoReflect.Descriptor instead.
 func (*AnsweredWrite) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *AnsweredWrite) GetRequest() *Operation {
@@ -5941,7 +6029,7 @@ type ShareForwarding struct {
 
 func (x *ShareForwarding) Reset() {
 	*x = ShareForwarding{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5953,7 +6041,7 @@ func (x *ShareForwarding) String() string {
 func (*ShareForwarding) ProtoMessage() {}
 
 func (x *ShareForwarding) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5966,7 +6054,7 @@ func (x *ShareForwarding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareForwarding.ProtoReflect.Descriptor instead.
 func (*ShareForwarding) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ShareForwarding) GetExceptAccountIds() []string {
@@ -5992,7 +6080,7 @@ type PayerAmounts struct {
 
 func (x *PayerAmounts) Reset() {
 	*x = PayerAmounts{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6004,7 +6092,7 @@ func (x *PayerAmounts) String() string {
 func (*PayerAmounts) ProtoMessage() {}
 
 func (x *PayerAmounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6017,7 +6105,7 @@ func (x *PayerAmounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayerAmounts.ProtoReflect.Descriptor instead.
 func (*PayerAmounts) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PayerAmounts) GetByPayer() map[string]int64 {
@@ -6038,7 +6126,7 @@ type ReplayedRegions struct {
 
 func (x *ReplayedRegions) Reset() {
 	*x = ReplayedRegions{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6050,7 +6138,7 @@ func (x *ReplayedRegions) String() string {
 func (*ReplayedRegions) ProtoMessage() {}
 
 func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6063,7 +6151,7 @@ func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayedRegions.ProtoReflect.Descriptor instead.
 func (*ReplayedRegions) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReplayedRegions) GetNames() []string {
@@ -6106,7 +6194,7 @@ type HoldSettlement struct {
 
 func (x *HoldSettlement) Reset() {
 	*x = HoldSettlement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6118,7 +6206,7 @@ func (x *HoldSettlement) String() string {
 func (*HoldSettlement) ProtoMessage() {}
 
 func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6131,7 +6219,7 @@ func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldSettlement.ProtoReflect.Descriptor instead.
 func (*HoldSettlement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *HoldSettlement) GetCaptured() int64 {
@@ -6207,7 +6295,7 @@ type AdjustedHold struct {
 
 func (x *AdjustedHold) Reset() {
 	*x = AdjustedHold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6219,7 +6307,7 @@ func (x *AdjustedHold) String() string {
 func (*AdjustedHold) ProtoMessage() {}
 
 func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6232,7 +6320,7 @@ func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustedHold.ProtoReflect.Descriptor instead.
 func (*AdjustedHold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *AdjustedHold) GetAmount() int64 {
@@ -6273,7 +6361,7 @@ type ReplayWritesRequest struct {
 
 func (x *ReplayWritesRequest) Reset() {
 	*x = ReplayWritesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6285,7 +6373,7 @@ func (x *ReplayWritesRequest) String() string {
 func (*ReplayWritesRequest) ProtoMessage() {}
 
 func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6298,7 +6386,7 @@ func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
 func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
@@ -6335,7 +6423,7 @@ type ReplayResult struct {
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6347,7 +6435,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6360,7 +6448,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReplayResult) GetOutcome() ReplayOutcome {
@@ -6443,7 +6531,7 @@ type UnpaidAdvanceList struct {
 
 func (x *UnpaidAdvanceList) Reset() {
 	*x = UnpaidAdvanceList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6455,7 +6543,7 @@ func (x *UnpaidAdvanceList) String() string {
 func (*UnpaidAdvanceList) ProtoMessage() {}
 
 func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6468,7 +6556,7 @@ func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvanceList.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvanceList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *UnpaidAdvanceList) GetAdvances() []*UnpaidAdvance {
@@ -6491,7 +6579,7 @@ type UnpaidAdvance struct {
 
 func (x *UnpaidAdvance) Reset() {
 	*x = UnpaidAdvance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6503,7 +6591,7 @@ func (x *UnpaidAdvance) String() string {
 func (*UnpaidAdvance) ProtoMessage() {}
 
 func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6516,7 +6604,7 @@ func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvance.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *UnpaidAdvance) GetAccountId() string {
@@ -6549,7 +6637,7 @@ type PeriodDigestList struct {
 
 func (x *PeriodDigestList) Reset() {
 	*x = PeriodDigestList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6561,7 +6649,7 @@ func (x *PeriodDigestList) String() string {
 func (*PeriodDigestList) ProtoMessage() {}
 
 func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6574,7 +6662,7 @@ func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigestList.ProtoReflect.Descriptor instead.
 func (*PeriodDigestList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *PeriodDigestList) GetDigests() []*PeriodDigest {
@@ -6599,7 +6687,7 @@ type PeriodDigest struct {
 
 func (x *PeriodDigest) Reset() {
 	*x = PeriodDigest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6611,7 +6699,7 @@ func (x *PeriodDigest) String() string {
 func (*PeriodDigest) ProtoMessage() {}
 
 func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6624,7 +6712,7 @@ func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigest.ProtoReflect.Descriptor instead.
 func (*PeriodDigest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *PeriodDigest) GetAfter() uint64 {
@@ -6665,7 +6753,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6677,7 +6765,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6690,7 +6778,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -6716,7 +6804,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6728,7 +6816,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6741,7 +6829,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -6797,7 +6885,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6809,7 +6897,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6822,7 +6910,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -6871,7 +6959,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6883,7 +6971,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6896,7 +6984,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -6937,7 +7025,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6949,7 +7037,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6962,7 +7050,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -7053,7 +7141,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7065,7 +7153,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7078,7 +7166,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -7287,7 +7375,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7299,7 +7387,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7312,7 +7400,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -7596,7 +7684,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7608,7 +7696,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7621,7 +7709,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{82}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -7662,13 +7750,15 @@ type ErrorDetails struct {
 	ReplacementToken string `protobuf:"bytes,3,opt,name=replacement_token,json=replacementToken,proto3" json:"replacement_token,omitempty"`
 	// With those two causes: the elements that are lost or foreign.
 	RejectedToken string `protobuf:"bytes,4,opt,name=rejected_token,json=rejectedToken,proto3" json:"rejected_token,omitempty"`
+	// With feed_restored, and with invalid_field for a cursor of another region.
+	Rewind        *FeedRewind `protobuf:"bytes,20,opt,name=rewind,proto3,oneof" json:"rewind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ErrorDetails) Reset() {
 	*x = ErrorDetails{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7680,7 +7770,7 @@ func (x *ErrorDetails) String() string {
 func (*ErrorDetails) ProtoMessage() {}
 
 func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7693,7 +7783,7 @@ func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetails.ProtoReflect.Descriptor instead.
 func (*ErrorDetails) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{83}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ErrorDetails) GetCause() ErrorCause {
@@ -7724,6 +7814,13 @@ func (x *ErrorDetails) GetRejectedToken() string {
 	return ""
 }
 
+func (x *ErrorDetails) GetRewind() *FeedRewind {
+	if x != nil {
+		return x.Rewind
+	}
+	return nil
+}
+
 type OperationError struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A gRPC status code.
@@ -7739,7 +7836,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7751,7 +7848,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7764,7 +7861,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{84}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -7813,7 +7910,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7825,7 +7922,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7838,7 +7935,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{85}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -7952,7 +8049,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7964,7 +8061,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7977,7 +8074,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{86}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Timing) GetNode() string {
@@ -8060,7 +8157,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8072,7 +8169,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8085,7 +8182,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{87}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -8606,18 +8703,26 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05final\x18\x04 \x01(\bR\x05final\x12\x1a\n" +
-	"\bprogress\x18\x05 \x01(\x01R\bprogress\"\x84\x01\n" +
+	"\bprogress\x18\x05 \x01(\x01R\bprogress\"\xa2\x01\n" +
 	"\x12ListChangesRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x129\n" +
 	"\n" +
-	"start_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\xa6\x01\n" +
+	"start_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12\x1c\n" +
+	"\tpartition\x18\x04 \x01(\tR\tpartition\"\xff\x01\n" +
 	"\x13ListChangesResponse\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\achanges\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\x97\x01\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\x129\n" +
+	"\n" +
+	"final_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\tfinalTime\x12\x1c\n" +
+	"\tpartition\x18\x06 \x01(\tR\tpartition\"T\n" +
+	"\n" +
+	"FeedRewind\x12.\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\x97\x01\n" +
 	"\x12ListEntriesRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1b\n" +
@@ -8933,12 +9038,14 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x11consistency_token\x18\x02 \x01(\tR\x10consistencyToken\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12'\n" +
-	"\x0fseparate_tokens\x18\x04 \x01(\bR\x0eseparateTokens\"\xa7\x01\n" +
+	"\x0fseparate_tokens\x18\x04 \x01(\bR\x0eseparateTokens\"\xe8\x01\n" +
 	"\fErrorDetails\x12-\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x17.escrowdb.v1.ErrorCauseR\x05cause\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12+\n" +
 	"\x11replacement_token\x18\x03 \x01(\tR\x10replacementToken\x12%\n" +
-	"\x0erejected_token\x18\x04 \x01(\tR\rrejectedToken\"\xc2\x01\n" +
+	"\x0erejected_token\x18\x04 \x01(\tR\rrejectedToken\x124\n" +
+	"\x06rewind\x18\x14 \x01(\v2\x17.escrowdb.v1.FeedRewindH\x00R\x06rewind\x88\x01\x01B\t\n" +
+	"\a_rewind\"\xc2\x01\n" +
 	"\x0eOperationError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12)\n" +
@@ -9053,7 +9160,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\ainvalid\x10\a\x12\x0e\n" +
 	"\n" +
 	"unanswered\x10\b\x12\b\n" +
-	"\x04lost\x10\t*\xc0\x01\n" +
+	"\x04lost\x10\t*\xd3\x01\n" +
 	"\n" +
 	"ErrorCause\x12\x15\n" +
 	"\x11cause_unspecified\x10\x00\x12\x11\n" +
@@ -9065,7 +9172,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10last_admin_token\x10\x05\x12\x15\n" +
 	"\x11concurrent_change\x10\x06\x12\x0f\n" +
 	"\vfile_locked\x10\a\x12\x12\n" +
-	"\x0enot_replicated\x10\x0f2\x80 \n" +
+	"\x0enot_replicated\x10\x0f\x12\x11\n" +
+	"\rfeed_restored\x10\x142\x80 \n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -9123,7 +9231,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 111)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 112)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -9176,289 +9284,293 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*ListAccountsResponse)(nil),             // 48: escrowdb.v1.ListAccountsResponse
 	(*ListChangesRequest)(nil),               // 49: escrowdb.v1.ListChangesRequest
 	(*ListChangesResponse)(nil),              // 50: escrowdb.v1.ListChangesResponse
-	(*ListEntriesRequest)(nil),               // 51: escrowdb.v1.ListEntriesRequest
-	(*Entry)(nil),                            // 52: escrowdb.v1.Entry
-	(*ListEntriesResponse)(nil),              // 53: escrowdb.v1.ListEntriesResponse
-	(*PlacementHint)(nil),                    // 54: escrowdb.v1.PlacementHint
-	(*GetAuditRequest)(nil),                  // 55: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),                    // 56: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                            // 57: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),                 // 58: escrowdb.v1.GetStatusRequest
-	(*GetGatewayRoutesRequest)(nil),          // 59: escrowdb.v1.GetGatewayRoutesRequest
-	(*GatewayRoutes)(nil),                    // 60: escrowdb.v1.GatewayRoutes
-	(*HotAccount)(nil),                       // 61: escrowdb.v1.HotAccount
-	(*ReplicaStatus)(nil),                    // 62: escrowdb.v1.ReplicaStatus
-	(*RetirementStatus)(nil),                 // 63: escrowdb.v1.RetirementStatus
-	(*PeerRegionStatus)(nil),                 // 64: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),          // 65: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),                    // 66: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil),       // 67: escrowdb.v1.ApplyConfigurationResponse
-	(*ListConfigurationChangesRequest)(nil),  // 68: escrowdb.v1.ListConfigurationChangesRequest
-	(*ConfigurationChange)(nil),              // 69: escrowdb.v1.ConfigurationChange
-	(*ListConfigurationChangesResponse)(nil), // 70: escrowdb.v1.ListConfigurationChangesResponse
-	(*AnsweredWrite)(nil),                    // 71: escrowdb.v1.AnsweredWrite
-	(*ShareForwarding)(nil),                  // 72: escrowdb.v1.ShareForwarding
-	(*PayerAmounts)(nil),                     // 73: escrowdb.v1.PayerAmounts
-	(*ReplayedRegions)(nil),                  // 74: escrowdb.v1.ReplayedRegions
-	(*HoldSettlement)(nil),                   // 75: escrowdb.v1.HoldSettlement
-	(*AdjustedHold)(nil),                     // 76: escrowdb.v1.AdjustedHold
-	(*ReplayWritesRequest)(nil),              // 77: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 78: escrowdb.v1.ReplayResult
-	(*UnpaidAdvanceList)(nil),                // 79: escrowdb.v1.UnpaidAdvanceList
-	(*UnpaidAdvance)(nil),                    // 80: escrowdb.v1.UnpaidAdvance
-	(*PeriodDigestList)(nil),                 // 81: escrowdb.v1.PeriodDigestList
-	(*PeriodDigest)(nil),                     // 82: escrowdb.v1.PeriodDigest
-	(*ReplayWritesResponse)(nil),             // 83: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 84: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 85: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 86: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 87: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 88: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 89: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 90: escrowdb.v1.OperationBatch
-	(*ErrorDetails)(nil),                     // 91: escrowdb.v1.ErrorDetails
-	(*OperationError)(nil),                   // 92: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 93: escrowdb.v1.Result
-	(*Timing)(nil),                           // 94: escrowdb.v1.Timing
-	(*ResultBatch)(nil),                      // 95: escrowdb.v1.ResultBatch
-	nil,                                      // 96: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 97: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 98: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 99: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 100: escrowdb.v1.CreateTransactionRequest.MetadataEntry
-	nil,                                      // 101: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 102: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 103: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 104: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 105: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 106: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 107: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 108: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 109: escrowdb.v1.CloseAccountRequest.MetadataEntry
-	nil,                                      // 110: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 111: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 112: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 113: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 114: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 115: escrowdb.v1.PayerAmounts.ByPayerEntry
-	nil,                                      // 116: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 117: escrowdb.v1.NodeStatus.CountersEntry
-	nil,                                      // 118: escrowdb.v1.NodeStatus.RegionStatesEntry
-	(*durationpb.Duration)(nil),              // 119: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 120: google.protobuf.Timestamp
+	(*FeedRewind)(nil),                       // 51: escrowdb.v1.FeedRewind
+	(*ListEntriesRequest)(nil),               // 52: escrowdb.v1.ListEntriesRequest
+	(*Entry)(nil),                            // 53: escrowdb.v1.Entry
+	(*ListEntriesResponse)(nil),              // 54: escrowdb.v1.ListEntriesResponse
+	(*PlacementHint)(nil),                    // 55: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),                  // 56: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),                    // 57: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                            // 58: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),                 // 59: escrowdb.v1.GetStatusRequest
+	(*GetGatewayRoutesRequest)(nil),          // 60: escrowdb.v1.GetGatewayRoutesRequest
+	(*GatewayRoutes)(nil),                    // 61: escrowdb.v1.GatewayRoutes
+	(*HotAccount)(nil),                       // 62: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),                    // 63: escrowdb.v1.ReplicaStatus
+	(*RetirementStatus)(nil),                 // 64: escrowdb.v1.RetirementStatus
+	(*PeerRegionStatus)(nil),                 // 65: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),          // 66: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),                    // 67: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil),       // 68: escrowdb.v1.ApplyConfigurationResponse
+	(*ListConfigurationChangesRequest)(nil),  // 69: escrowdb.v1.ListConfigurationChangesRequest
+	(*ConfigurationChange)(nil),              // 70: escrowdb.v1.ConfigurationChange
+	(*ListConfigurationChangesResponse)(nil), // 71: escrowdb.v1.ListConfigurationChangesResponse
+	(*AnsweredWrite)(nil),                    // 72: escrowdb.v1.AnsweredWrite
+	(*ShareForwarding)(nil),                  // 73: escrowdb.v1.ShareForwarding
+	(*PayerAmounts)(nil),                     // 74: escrowdb.v1.PayerAmounts
+	(*ReplayedRegions)(nil),                  // 75: escrowdb.v1.ReplayedRegions
+	(*HoldSettlement)(nil),                   // 76: escrowdb.v1.HoldSettlement
+	(*AdjustedHold)(nil),                     // 77: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 78: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 79: escrowdb.v1.ReplayResult
+	(*UnpaidAdvanceList)(nil),                // 80: escrowdb.v1.UnpaidAdvanceList
+	(*UnpaidAdvance)(nil),                    // 81: escrowdb.v1.UnpaidAdvance
+	(*PeriodDigestList)(nil),                 // 82: escrowdb.v1.PeriodDigestList
+	(*PeriodDigest)(nil),                     // 83: escrowdb.v1.PeriodDigest
+	(*ReplayWritesResponse)(nil),             // 84: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 85: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 86: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 87: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 88: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 89: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 90: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 91: escrowdb.v1.OperationBatch
+	(*ErrorDetails)(nil),                     // 92: escrowdb.v1.ErrorDetails
+	(*OperationError)(nil),                   // 93: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 94: escrowdb.v1.Result
+	(*Timing)(nil),                           // 95: escrowdb.v1.Timing
+	(*ResultBatch)(nil),                      // 96: escrowdb.v1.ResultBatch
+	nil,                                      // 97: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 98: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 99: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 100: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 101: escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	nil,                                      // 102: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 103: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 104: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 105: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 106: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 107: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 108: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 109: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 110: escrowdb.v1.CloseAccountRequest.MetadataEntry
+	nil,                                      // 111: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 112: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 113: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 114: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 115: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 116: escrowdb.v1.PayerAmounts.ByPayerEntry
+	nil,                                      // 117: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 118: escrowdb.v1.NodeStatus.CountersEntry
+	nil,                                      // 119: escrowdb.v1.NodeStatus.RegionStatesEntry
+	(*durationpb.Duration)(nil),              // 120: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 121: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	96,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	97,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
 	3,   // 1: escrowdb.v1.CreateAccountRequest.durability:type_name -> escrowdb.v1.Durability
-	97,  // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	98,  // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
 	3,   // 3: escrowdb.v1.DepositRequest.durability:type_name -> escrowdb.v1.Durability
-	98,  // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	99,  // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	3,   // 5: escrowdb.v1.WithdrawRequest.durability:type_name -> escrowdb.v1.Durability
 	11,  // 6: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	99,  // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	100, // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
 	3,   // 8: escrowdb.v1.TransferRequest.durability:type_name -> escrowdb.v1.Durability
 	13,  // 9: escrowdb.v1.CreateTransactionRequest.legs:type_name -> escrowdb.v1.Leg
-	100, // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	101, // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
 	3,   // 11: escrowdb.v1.CreateTransactionRequest.durability:type_name -> escrowdb.v1.Durability
 	15,  // 12: escrowdb.v1.Transaction.legs:type_name -> escrowdb.v1.LegOutcome
-	119, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	101, // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	120, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	102, // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
 	3,   // 15: escrowdb.v1.CreateHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	119, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	102, // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	120, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	103, // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
 	3,   // 18: escrowdb.v1.AdjustHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	103, // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	104, // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
 	11,  // 20: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
 	3,   // 21: escrowdb.v1.CaptureHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	104, // 22: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	105, // 22: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
 	3,   // 23: escrowdb.v1.VoidHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	105, // 24: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	106, // 24: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
 	3,   // 25: escrowdb.v1.RefundRequest.durability:type_name -> escrowdb.v1.Durability
-	106, // 26: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	107, // 26: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
 	3,   // 27: escrowdb.v1.FreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	107, // 28: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	108, // 28: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
 	3,   // 29: escrowdb.v1.UnfreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	108, // 30: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	109, // 30: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
 	3,   // 31: escrowdb.v1.SetRightsRegionsRequest.durability:type_name -> escrowdb.v1.Durability
-	109, // 32: escrowdb.v1.CloseAccountRequest.metadata:type_name -> escrowdb.v1.CloseAccountRequest.MetadataEntry
+	110, // 32: escrowdb.v1.CloseAccountRequest.metadata:type_name -> escrowdb.v1.CloseAccountRequest.MetadataEntry
 	3,   // 33: escrowdb.v1.CloseAccountRequest.durability:type_name -> escrowdb.v1.Durability
 	0,   // 34: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,   // 35: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
 	26,  // 36: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
 	16,  // 37: escrowdb.v1.WriteResponse.transaction:type_name -> escrowdb.v1.Transaction
 	4,   // 38: escrowdb.v1.GetAccountRequest.consistency:type_name -> escrowdb.v1.Consistency
-	110, // 39: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	111, // 40: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	111, // 39: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	112, // 40: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
 	31,  // 41: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
-	54,  // 42: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	55,  // 42: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
 	30,  // 43: escrowdb.v1.Account.closure:type_name -> escrowdb.v1.Closure
-	120, // 44: escrowdb.v1.Closure.time:type_name -> google.protobuf.Timestamp
+	121, // 44: escrowdb.v1.Closure.time:type_name -> google.protobuf.Timestamp
 	26,  // 45: escrowdb.v1.Closure.regions:type_name -> escrowdb.v1.RegionProgress
-	120, // 46: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	121, // 46: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
 	29,  // 47: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,   // 48: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,   // 49: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,   // 50: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	11,  // 51: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	120, // 52: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	112, // 53: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	120, // 54: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	121, // 52: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	113, // 53: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	121, // 54: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
 	16,  // 55: escrowdb.v1.Payment.transaction:type_name -> escrowdb.v1.Transaction
 	35,  // 56: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
 	41,  // 57: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
 	5,   // 58: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	120, // 59: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	120, // 60: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	113, // 61: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	120, // 62: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	120, // 63: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	120, // 64: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	120, // 65: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
-	52,  // 66: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	120, // 67: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	120, // 68: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	120, // 69: escrowdb.v1.ListAccountsRequest.time:type_name -> google.protobuf.Timestamp
+	121, // 59: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	121, // 60: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	114, // 61: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	121, // 62: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	121, // 63: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	121, // 64: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	121, // 65: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	53,  // 66: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
+	121, // 67: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	121, // 68: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	121, // 69: escrowdb.v1.ListAccountsRequest.time:type_name -> google.protobuf.Timestamp
 	47,  // 70: escrowdb.v1.ListAccountsResponse.accounts:type_name -> escrowdb.v1.AccountBalance
-	120, // 71: escrowdb.v1.ListAccountsResponse.time:type_name -> google.protobuf.Timestamp
-	120, // 72: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	121, // 71: escrowdb.v1.ListAccountsResponse.time:type_name -> google.protobuf.Timestamp
+	121, // 72: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
 	35,  // 73: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	120, // 74: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	2,   // 75: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
-	11,  // 76: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	114, // 77: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
-	52,  // 78: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	120, // 79: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
-	56,  // 80: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	120, // 81: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
-	63,  // 82: escrowdb.v1.ReplicaStatus.retirement:type_name -> escrowdb.v1.RetirementStatus
-	120, // 83: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
-	69,  // 84: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	89,  // 85: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
-	27,  // 86: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	76,  // 87: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	75,  // 88: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	74,  // 89: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	73,  // 90: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
-	72,  // 91: escrowdb.v1.AnsweredWrite.share_forwarding:type_name -> escrowdb.v1.ShareForwarding
-	115, // 92: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
-	5,   // 93: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	119, // 94: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
-	71,  // 95: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	6,   // 96: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	27,  // 97: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
-	81,  // 98: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	79,  // 99: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	80,  // 100: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
-	82,  // 101: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
-	78,  // 102: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	116, // 103: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	62,  // 104: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	64,  // 105: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	117, // 106: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	86,  // 107: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	61,  // 108: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	87,  // 109: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	118, // 110: escrowdb.v1.NodeStatus.region_states:type_name -> escrowdb.v1.NodeStatus.RegionStatesEntry
-	8,   // 111: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	9,   // 112: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	10,  // 113: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	12,  // 114: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	28,  // 115: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	34,  // 116: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	17,  // 117: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	19,  // 118: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	20,  // 119: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	21,  // 120: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	22,  // 121: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	23,  // 122: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	18,  // 123: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	24,  // 124: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	14,  // 125: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
-	25,  // 126: escrowdb.v1.Operation.close_account:type_name -> escrowdb.v1.CloseAccountRequest
-	89,  // 127: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	7,   // 128: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
-	91,  // 129: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
-	27,  // 130: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	29,  // 131: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	35,  // 132: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	92,  // 133: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	94,  // 134: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
-	93,  // 135: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	8,   // 136: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	28,  // 137: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	32,  // 138: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	9,   // 139: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	10,  // 140: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	12,  // 141: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	14,  // 142: escrowdb.v1.Ledger.CreateTransaction:input_type -> escrowdb.v1.CreateTransactionRequest
-	17,  // 143: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	18,  // 144: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	19,  // 145: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	20,  // 146: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	40,  // 147: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	38,  // 148: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	21,  // 149: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	22,  // 150: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	23,  // 151: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	25,  // 152: escrowdb.v1.Ledger.CloseAccount:input_type -> escrowdb.v1.CloseAccountRequest
-	42,  // 153: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	44,  // 154: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	46,  // 155: escrowdb.v1.Ledger.ListAccounts:input_type -> escrowdb.v1.ListAccountsRequest
-	49,  // 156: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	34,  // 157: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	36,  // 158: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	51,  // 159: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	24,  // 160: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	54,  // 161: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	55,  // 162: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	58,  // 163: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	59,  // 164: escrowdb.v1.Ledger.GetGatewayRoutes:input_type -> escrowdb.v1.GetGatewayRoutesRequest
-	65,  // 165: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	66,  // 166: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	68,  // 167: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	77,  // 168: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	84,  // 169: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	90,  // 170: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	27,  // 171: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	29,  // 172: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	33,  // 173: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	27,  // 174: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	27,  // 175: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	27,  // 176: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	27,  // 177: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
-	27,  // 178: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	27,  // 179: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	27,  // 180: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	27,  // 181: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	41,  // 182: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	39,  // 183: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	27,  // 184: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	27,  // 185: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	27,  // 186: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	27,  // 187: escrowdb.v1.Ledger.CloseAccount:output_type -> escrowdb.v1.WriteResponse
-	43,  // 188: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	45,  // 189: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	48,  // 190: escrowdb.v1.Ledger.ListAccounts:output_type -> escrowdb.v1.ListAccountsResponse
-	50,  // 191: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	35,  // 192: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	37,  // 193: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	53,  // 194: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	27,  // 195: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	54,  // 196: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	57,  // 197: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	88,  // 198: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	60,  // 199: escrowdb.v1.Ledger.GetGatewayRoutes:output_type -> escrowdb.v1.GatewayRoutes
-	66,  // 200: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	67,  // 201: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	70,  // 202: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	83,  // 203: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	85,  // 204: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	95,  // 205: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	171, // [171:206] is the sub-list for method output_type
-	136, // [136:171] is the sub-list for method input_type
-	136, // [136:136] is the sub-list for extension type_name
-	136, // [136:136] is the sub-list for extension extendee
-	0,   // [0:136] is the sub-list for field type_name
+	121, // 74: escrowdb.v1.ListChangesResponse.final_time:type_name -> google.protobuf.Timestamp
+	121, // 75: escrowdb.v1.FeedRewind.time:type_name -> google.protobuf.Timestamp
+	121, // 76: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	2,   // 77: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
+	11,  // 78: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
+	115, // 79: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	53,  // 80: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
+	121, // 81: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	57,  // 82: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	121, // 83: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	64,  // 84: escrowdb.v1.ReplicaStatus.retirement:type_name -> escrowdb.v1.RetirementStatus
+	121, // 85: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	70,  // 86: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
+	90,  // 87: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	27,  // 88: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
+	77,  // 89: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	76,  // 90: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	75,  // 91: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	74,  // 92: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
+	73,  // 93: escrowdb.v1.AnsweredWrite.share_forwarding:type_name -> escrowdb.v1.ShareForwarding
+	116, // 94: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
+	5,   // 95: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
+	120, // 96: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	72,  // 97: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	6,   // 98: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	27,  // 99: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
+	82,  // 100: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	80,  // 101: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	81,  // 102: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
+	83,  // 103: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
+	79,  // 104: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	117, // 105: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	63,  // 106: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	65,  // 107: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	118, // 108: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	87,  // 109: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	62,  // 110: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	88,  // 111: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	119, // 112: escrowdb.v1.NodeStatus.region_states:type_name -> escrowdb.v1.NodeStatus.RegionStatesEntry
+	8,   // 113: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	9,   // 114: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	10,  // 115: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	12,  // 116: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	28,  // 117: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	34,  // 118: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	17,  // 119: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	19,  // 120: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	20,  // 121: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	21,  // 122: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	22,  // 123: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	23,  // 124: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	18,  // 125: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	24,  // 126: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	14,  // 127: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
+	25,  // 128: escrowdb.v1.Operation.close_account:type_name -> escrowdb.v1.CloseAccountRequest
+	90,  // 129: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	7,   // 130: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
+	51,  // 131: escrowdb.v1.ErrorDetails.rewind:type_name -> escrowdb.v1.FeedRewind
+	92,  // 132: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
+	27,  // 133: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	29,  // 134: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	35,  // 135: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	93,  // 136: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	95,  // 137: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
+	94,  // 138: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	8,   // 139: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	28,  // 140: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	32,  // 141: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	9,   // 142: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	10,  // 143: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	12,  // 144: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	14,  // 145: escrowdb.v1.Ledger.CreateTransaction:input_type -> escrowdb.v1.CreateTransactionRequest
+	17,  // 146: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	18,  // 147: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	19,  // 148: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	20,  // 149: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	40,  // 150: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	38,  // 151: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	21,  // 152: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	22,  // 153: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	23,  // 154: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	25,  // 155: escrowdb.v1.Ledger.CloseAccount:input_type -> escrowdb.v1.CloseAccountRequest
+	42,  // 156: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	44,  // 157: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	46,  // 158: escrowdb.v1.Ledger.ListAccounts:input_type -> escrowdb.v1.ListAccountsRequest
+	49,  // 159: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	34,  // 160: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	36,  // 161: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	52,  // 162: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	24,  // 163: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	55,  // 164: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	56,  // 165: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	59,  // 166: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	60,  // 167: escrowdb.v1.Ledger.GetGatewayRoutes:input_type -> escrowdb.v1.GetGatewayRoutesRequest
+	66,  // 168: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	67,  // 169: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	69,  // 170: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	78,  // 171: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	85,  // 172: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	91,  // 173: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	27,  // 174: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	29,  // 175: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	33,  // 176: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	27,  // 177: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	27,  // 178: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	27,  // 179: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	27,  // 180: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
+	27,  // 181: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 182: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 183: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 184: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	41,  // 185: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	39,  // 186: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	27,  // 187: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	27,  // 188: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	27,  // 189: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	27,  // 190: escrowdb.v1.Ledger.CloseAccount:output_type -> escrowdb.v1.WriteResponse
+	43,  // 191: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	45,  // 192: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	48,  // 193: escrowdb.v1.Ledger.ListAccounts:output_type -> escrowdb.v1.ListAccountsResponse
+	50,  // 194: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	35,  // 195: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	37,  // 196: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	54,  // 197: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	27,  // 198: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	55,  // 199: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	58,  // 200: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	89,  // 201: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	61,  // 202: escrowdb.v1.Ledger.GetGatewayRoutes:output_type -> escrowdb.v1.GatewayRoutes
+	67,  // 203: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	68,  // 204: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	71,  // 205: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	84,  // 206: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	86,  // 207: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	96,  // 208: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	174, // [174:209] is the sub-list for method output_type
+	139, // [139:174] is the sub-list for method input_type
+	139, // [139:139] is the sub-list for extension type_name
+	139, // [139:139] is the sub-list for extension extendee
+	0,   // [0:139] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -9475,13 +9587,13 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[63].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[70].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[76].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[81].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[45].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[71].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[77].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[82].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -9500,7 +9612,8 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_CloseAccount)(nil),
 	}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[84].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[85].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[85].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[86].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -9512,7 +9625,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   111,
+			NumMessages:   112,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

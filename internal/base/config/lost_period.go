@@ -35,6 +35,8 @@ type LostPeriod struct {
 	KeptOffsets []uint64 `json:"kept_offsets,omitempty"`
 	// HasSummaries means, from version.V6, that the restore has summarized writes, and so released holds from before After until their replay.
 	HasSummaries bool `json:"has_summaries,omitempty"`
+	// UnchangedUntil is, from version.V6, After or the earlier start of a summarized period. The feed's consumers rewind to it.
+	UnchangedUntil uint64 `json:"unchanged_until,string,omitempty"`
 }
 
 // AddLostPeriod modifies a result of NewSuccessor: it records the period of the restore of region at restoreTime.
@@ -79,16 +81,7 @@ func (r *Restore) hasValidTokenShifts() bool {
 
 // GetRestorePointLimit returns the timestamp that all records of a valid restore point precede. restoreID is the result of GetID at its upload.
 func (r *Restore) GetRestorePointLimit(restoreID uint64) uint64 {
-	earlier, limit := *r, uint64(math.MaxUint64)
-	for earlier.GetID() != restoreID {
-		last := len(earlier.LostPeriods) - 1
-		if last < 0 {
-			return 0
-		}
-		limit = min(limit, earlier.LostPeriods[last].RestorePointLimit)
-		earlier.Count, earlier.LostPeriods = earlier.Count-1, earlier.LostPeriods[:last]
-	}
-	return limit
+	return r.findMinimumSince(func(earlier *Restore) bool { return earlier.GetID() == restoreID }, func(period *LostPeriod) uint64 { return period.RestorePointLimit })
 }
 
 // IsBeforeRestore reports whether timestamp precedes the last restore.

@@ -59,3 +59,9 @@ func getFirstHash(index, rangeCount int) uint64 {
 
 // FindPartition returns the one of count partitions that has hash.
 func FindPartition(hash uint64, count int) Partition { return Partition{getRange(hash, count), count} }
+
+// GetRanges returns the first and the last of count equal ranges of hashes, such as those of the shards, that have accounts of p.
+func (p Partition) GetRanges(count int) (first, last int) {
+	hashes := p.GetHashes()
+	return getRange(hashes.First, count), getRange(hashes.Last, count)
+}

@@ -28,7 +28,7 @@ func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 	counts := l.Accounts.GetCounts()
 	window = uint32(round % uint64(l.CountFingerprintWindows()))
 	state := l.buildState()
-	state.TimeMarks = nil
+	state.TimeMarks, state.TimeMarkLags = nil, nil
 	for _, origin := range state.Origins {
 		origin.OffsetBounds, origin.SummarizedPeriods = nil, nil // They decide no outcome, and a checkpoint may lack them.
 	}

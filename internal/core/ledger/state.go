@@ -20,6 +20,9 @@ func (l *Ledger) buildState() *wire.LedgerState {
 	state := l.History.EncodeState()
 	state.Clock, state.Version, state.ExpiryClock = l.clock, l.version, l.Holds.Clock.EncodeState()
 	state.Layout, state.PendingSplit, state.SplitCut = l.layout, l.pendingSplit, l.splitCut
+	if l.layout == nil { // The cluster version is below 6.
+		state.TimeMarkLags = nil
+	}
 	state.Reservations = l.Reservations.ListAll()
 	l.Restores.EncodeState(state)
 	l.Audits.Totals.EncodeState(state)

@@ -10,6 +10,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/protoscan"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -20,12 +21,19 @@ var paymentTimeField = new(pb.Payment).ProtoReflect().Descriptor().Fields().ByNa
 // The feed is the shards' arrival logs, and its cursor is one position in each. A payment is listed where its
 // requested posting arrived, so it appears once, whenever it was merged. Shards keep no state for readers.
 //
+// A partition is a range of account hashes, so it reads only the shards that overlap it. The positions of the others stay 0.
+//
 // The restore of any region ends every cursor, since its consumer may have read lost writes in that region's feed earlier.
 func (r *Router) readFeed(request *wire.Request, deadline time.Duration, done func(response *wire.Response)) {
-	shardCount, restoreCount := r.turn.ShardCount, r.turn.Cluster.CountRestores()
+	shardCount, restoreCount, lineage := r.turn.ShardCount, r.turn.Cluster.CountRestores(), r.turn.Cluster.GetRestoreLineage()
 	if len(request.Position.GetFeedPositions()) > 0 && request.Position.RestoreCount != restoreCount {
-		done(wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("cursor has restore_count %d, and the cluster has %d: a region was restored; "+
-			"discard what the feed gave, and rebuild it from the empty cursor", request.Position.RestoreCount, restoreCount)))
+		done(wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("cursor has restore_count %d, and the cluster has %d: a region was restored",
+			request.Position.RestoreCount, restoreCount)))
+		return
+	}
+	partition := request.Position.GetFeedPartition()
+	if err := version.Require(r.turn.ClusterVersion, version.V6, "a partition of the feed"); err != nil && partition != nil {
+		done(wire.NewFailure(wire.Code_UNAVAILABLE, err.Error()))
 		return
 	}
 	positions := request.Position.GetFeedPositions()
@@ -33,26 +41,34 @@ func (r *Router) readFeed(request *wire.Request, deadline time.Duration, done fu
 		done(wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("cursor is of %d shards, and this node knows only %d yet", len(positions), shardCount)))
 		return
 	}
-	shards, requests := make([]int, shardCount), make([]*wire.Request, shardCount)
-	for shard := range shards {
-		shards[shard], requests[shard] = shard, &wire.Request{
-			Operation: wire.Operation_READ_ARRIVALS, Token: request.Token, Position: &wire.Position{FeedStart: request.Position.GetFeedStart()},
-			PageSize: (request.PageSize + uint32(shardCount) - 1) / uint32(shardCount),
-		}
-		if len(positions) > 0 { // A position from before a split is valid in both halves.
-			requests[shard].PageStart = positions[shard%len(positions)]
-		}
-	}
-	r.CallAll(shards, requests, deadline, func(responses []*wire.Response) {
+	firstRange, lastRange := partition.Decode().GetRanges(shardCount)
+	shards := make([]int, lastRange-firstRange+1)
+	collect := newCollector(len(shards), func(responses []*wire.Response) {
 		page := mergeFeedPages(responses, int(request.PageSize))
-		page.RestoreCount = restoreCount
+		nextPositions := make([]uint64, shardCount)
+		for index, shard := range shards {
+			nextPositions[shard] = page.Positions[index]
+		}
+		page.Positions, page.RestoreCount, page.RestoreLineage = nextPositions, restoreCount, lineage
 		done(&wire.Response{Feed: page})
 	}, done)
+	for index := range shards {
+		shards[index] = r.turn.GetShardMap().GetShardOfRange(firstRange + index)
+		part := &wire.Request{
+			Operation: wire.Operation_READ_ARRIVALS, Token: request.Token,
+			Position: &wire.Position{FeedStart: request.Position.GetFeedStart(), FeedPartition: partition},
+			PageSize: (request.PageSize + uint32(len(shards)) - 1) / uint32(len(shards)),
+		}
+		if len(positions) > 0 { // A position from before a split is valid in both halves.
+			part.PageStart = positions[shards[index]%len(positions)]
+		}
+		r.callDelegable(shards[index], part, deadline, index, collect)
+	}
 }
 
 // mergeFeedPages takes at most pageSize payments and about wire.MaxPageBytes from the fronts of the shards' pages, oldest first.
 func mergeFeedPages(responses []*wire.Response, pageSize int) *wire.FeedPage {
-	merged, takenCounts := new(wire.FeedPage), make([]int, len(responses))
+	merged, takenCounts := &wire.FeedPage{FinalTimestamp: math.MaxUint64}, make([]int, len(responses))
 	nextTimes := make([]int64, len(responses))
 	for shard, response := range responses {
 		nextTimes[shard] = getFirstTime(response.Feed.GetPayments())
@@ -70,6 +86,10 @@ func mergeFeedPages(responses []*wire.Response, pageSize int) *wire.FeedPage {
 	for shard, response := range responses {
 		merged.Positions = append(merged.Positions, response.Feed.Positions[takenCounts[shard]])
 		merged.HasMore = merged.HasMore || response.Feed.HasMore || takenCounts[shard] < len(response.Feed.Payments)
+		merged.FinalTimestamp = min(merged.FinalTimestamp, response.Feed.FinalTimestamp)
+		for remainder := response.Feed.Payments[takenCounts[shard]:]; len(remainder) > 0; remainder = remainder[1:] {
+			merged.FinalTimestamp = min(merged.FinalTimestamp, uint64(max(getFirstTime(remainder), 1)-1))
+		}
 	}
 	return merged
 }

@@ -62,6 +62,14 @@ func (l *Leader) serveAccountPage(operation *call.Operation) {
 	}
 }
 
+func (l *Leader) serveFeedPage(operation *call.Operation) {
+	if l.reader.IsShortFeedPage(operation) {
+		l.reader.ReplyWithArrivals(operation)
+	} else {
+		l.delegatePage(operation, l.reader.ReplyWithArrivals)
+	}
+}
+
 // followerReads runs the audits and delegated pages that a replica received as a follower. It leaves those that it cannot finish to the leader.
 type followerReads struct {
 	replica *Replica
@@ -110,6 +118,8 @@ func (f *followerReads) startIfApplied(operation *call.Operation) bool {
 		f.sendReply(operation, &wire.Response{Code: wire.Code_NOT_LEADER})
 	case !query.HasApplied(r.Ledger, operation.Position):
 		return false
+	case operation.Operation == wire.Operation_READ_ARRIVALS:
+		f.reader.ReplyWithArrivals(operation)
 	default:
 		f.reader.ReplyWithAccounts(operation)
 	}

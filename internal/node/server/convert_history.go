@@ -6,23 +6,12 @@ import (
 	"math"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/wire"
 )
-
-// Page sizes of the change feed.
-const (
-	DefaultFeedPageSize = 1000
-	MaxFeedPageSize     = 10000
-)
-
-// LatestCursor is the cursor that skips all earlier changes.
-const LatestCursor = "latest"
 
 func convertPageSize(pageSize int32, defaultSize, limit uint32) (uint32, error) {
 	switch {
@@ -144,77 +133,4 @@ func renderBalance(request *wire.Request, response *wire.Response) *pb.Balance {
 		AccountId: request.Account, Currency: statement.GetCurrency(), Balance: statement.GetClosingBalance(),
 		Time: request.Statement.RequestedEnd, Final: statement.GetFinal(),
 	}
-}
-
-const feedScope = "this cluster's change feed"
-
-// ConvertListChanges converts to a LIST_CHANGES request.
-func (c *Converter) ConvertListChanges(source *pb.ListChangesRequest, target *wire.Request) (err error) {
-	target.Operation = wire.Operation_LIST_CHANGES
-	if target.PageSize, err = convertPageSize(source.GetPageSize(), DefaultFeedPageSize, MaxFeedPageSize); err != nil {
-		return err
-	}
-	if source.GetStartTime() != nil {
-		if source.Cursor != "" {
-			return newFieldError("cursor", source.Cursor, "set either cursor or start_time; a cursor keeps the start_time of its first page")
-		}
-		target.Position = new(wire.Position)
-		target.Position.FeedStart, err = convertTime("start_time", source.StartTime)
-		return err
-	}
-	switch source.GetCursor() {
-	case "":
-		return nil
-	case LatestCursor:
-		target.PageSize = 0
-		return nil
-	}
-	payload, err := c.parseToken("cursor", source.Cursor, feedScope)
-	if err != nil {
-		return err
-	}
-	target.Position = new(wire.Position)
-	if target.Position.UnmarshalVT(payload) != nil ||
-		!(ids.ShardMap{InitialCount: c.cluster.GetInitialShardCount(), Count: len(target.Position.FeedPositions)}).IsValid() {
-		return newFieldError("cursor", source.Cursor, "expected one position for each of %d shards", c.getRunningCluster().ShardCount)
-	}
-	return nil
-}
-
-// RenderChanges returns the result of a LIST_CHANGES request whose response has code OK.
-func (c *Converter) RenderChanges(request *wire.Request, response *wire.Response) *pb.ListChangesResponse {
-	page := c.renderFeedPosition(request, response)
-	page.Changes = response.Feed.DecodePayments()
-	return page
-}
-
-var changesField = new(pb.ListChangesResponse).ProtoReflect().Descriptor().Fields().ByName("changes").Number()
-
-// renderEncodedChanges is RenderChanges for a result that is only marshaled to protobuf. It holds the changes as unknown fields.
-func (c *Converter) renderEncodedChanges(request *wire.Request, response *wire.Response) *pb.ListChangesResponse {
-	page, changes := c.renderFeedPosition(request, response), make([]byte, 0, response.Feed.SizeVT())
-	for _, payment := range response.Feed.GetPayments() {
-		changes = protowire.AppendBytes(protowire.AppendTag(changes, changesField, protowire.BytesType), payment)
-	}
-	page.ProtoReflect().SetUnknown(changes)
-	return page
-}
-
-func (c *Converter) renderFeedPosition(request *wire.Request, response *wire.Response) *pb.ListChangesResponse {
-	position := &wire.Position{
-		FeedPositions: response.Feed.GetPositions(), RestoreCount: response.Feed.GetRestoreCount(), FeedStart: request.Position.GetFeedStart(),
-	}
-	return &pb.ListChangesResponse{
-		HasMore: response.Feed.GetHasMore(), RestoreCount: c.getPublicRestoreCount(position.RestoreCount),
-		NextCursor: c.formatToken(wire.Marshal(position), feedScope),
-	}
-}
-
-// getPublicRestoreCount adds the time of the last restore of all regions in Unix seconds, since that may have discarded restores. Only a
-// consumer that changes its region compares the result.
-func (c *Converter) getPublicRestoreCount(count uint32) uint32 {
-	if len(c.getRunningCluster().ListCommittedRegions()) == 1 {
-		return count
-	}
-	return count + uint32(c.getServedCluster().GetHistoryID()/1000)
 }

@@ -17,35 +17,52 @@ import (
 // has hasHistoryIDBit, and the history ID precedes the payload.
 const tokenHashSize, hasHistoryIDBit = 8, 0x80
 
+// tokenIssuer is the region and the history of a token.
+type tokenIssuer struct {
+	region    int
+	historyID uint64
+}
+
 func (c *Converter) formatToken(payload []byte, scope string) string {
-	data := []byte{byte(c.region)}
-	if historyID := c.getServedCluster().GetHistoryID(); historyID != 0 {
-		data = binary.AppendUvarint([]byte{byte(c.region) | hasHistoryIDBit}, historyID)
+	return c.formatTokenOf(tokenIssuer{c.region, c.getServedCluster().GetHistoryID()}, payload, scope)
+}
+
+func (c *Converter) formatTokenOf(issuer tokenIssuer, payload []byte, scope string) string {
+	data := []byte{byte(issuer.region)}
+	if issuer.historyID != 0 {
+		data = binary.AppendUvarint([]byte{byte(issuer.region) | hasHistoryIDBit}, issuer.historyID)
 	}
 	data = append(data, payload...)
 	hash := xxhash.Sum64(fmt.Appendf(nil, "%s/%s/%s", data, c.cluster.ID, scope))
 	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint64(data, hash))
 }
 
-func (c *Converter) parseToken(field, text, scope string) (payload []byte, err error) {
+// splitToken does not verify the hash.
+func (c *Converter) splitToken(text string) (issuer tokenIssuer, payload []byte, isWellFormed bool) {
 	data, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(data) <= 1+tokenHashSize || int(data[0]&^hasHistoryIDBit) >= len(c.getRunningCluster().ListCommittedRegions()) {
-		return nil, newFieldError(field, text, "expected the next_%s of an earlier response", field)
+	if err != nil || len(data) <= 1+tokenHashSize || int(data[0]&^hasHistoryIDBit) >= len(c.getRunningCluster().Regions) {
+		return issuer, nil, false
 	}
-	if region := int(data[0] &^ hasHistoryIDBit); region != c.region {
-		return nil, newFieldError(field, text, "it is valid in region %s only, and this is region %s",
-			c.getRunningCluster().Regions[region].Name, c.cluster.Regions[c.region].Name)
-	}
-	payload = data[1 : len(data)-tokenHashSize]
-	var historyID uint64
+	issuer.region, payload = int(data[0]&^hasHistoryIDBit), data[1:len(data)-tokenHashSize]
 	if data[0]&hasHistoryIDBit != 0 {
 		var size int
-		historyID, size = binary.Uvarint(payload)
+		issuer.historyID, size = binary.Uvarint(payload)
 		payload = payload[max(0, size):]
 	}
+	return issuer, payload, true
+}
+
+func (c *Converter) parseToken(field, text, scope string) ([]byte, error) {
+	issuer, payload, isWellFormed := c.splitToken(text)
+	if !isWellFormed {
+		return nil, newFieldError(field, text, "expected the next_%s of an earlier response", field)
+	}
+	if regions := c.getRunningCluster().Regions; issuer.region != c.region {
+		return nil, newFieldError(field, text, "it is valid in region %s only, and this is region %s", regions[issuer.region].Name, regions[c.region].Name)
+	}
 	// The hash of a discarded history covers a restore count that the configuration may lack.
-	if historyID != c.getServedCluster().GetHistoryID() {
-		return nil, status.Errorf(codes.FailedPrecondition, "%s was issued before a restore of all regions; discard what it gave, and start again without it", field)
+	if issuer.historyID != c.getServedCluster().GetHistoryID() {
+		return nil, status.Errorf(codes.FailedPrecondition, "%s was issued before a restore of all regions", field)
 	}
 	if text != c.formatToken(payload, scope) {
 		return nil, newFieldError(field, text, "it was not issued for %s", scope)

@@ -166,6 +166,8 @@ func (s *service) finishCall(ctx context.Context, request *wire.Request, respons
 		err = s.getLimitError()
 	} else if class.code == wire.Code_OVERLOADED {
 		err = addRetryInfo(err, s.queue.getRetryDelay())
+	} else if class.code == wire.Code_RESTORED && request.Operation == wire.Operation_LIST_CHANGES {
+		err = s.converter.ConvertFeedError(request, response)
 	}
 	s.metrics.observeRequests(class, time.Since(startTime), 1)
 	if err == nil {

@@ -48,12 +48,4 @@ func (s *service) GetBalance(ctx context.Context, message *pb.GetBalanceRequest)
 	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetBalance, renderBalance)
 }
 
-func (s *service) ListChanges(ctx context.Context, message *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
-	render := s.converter.RenderChanges
-	if call := getCallOptions(ctx).call; call != nil && call.isGRPC() {
-		render = s.converter.renderEncodedChanges
-	}
-	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertListChanges, render)
-}
-
 func renderHold(_ *wire.Request, response *wire.Response) *pb.Hold { return response.Hold }

@@ -86,6 +86,8 @@ type GatheredShard struct {
 type ReplacementStart struct {
 	Origin int
 	Offset uint64
+	// After is the origin's own component of the last marker before Offset. Every replaced posting is later.
+	After cut.Timestamp
 	// UnknownAdvanceBound is the result of rebuild.Gap.GetUnknownAdvanceBound.
 	UnknownAdvanceBound cut.Timestamp
 	// DigestPosting is that of rebuild.Gap.
@@ -303,8 +305,9 @@ func (g *Gatherer) fillGap(copies []StreamCopy) error {
 		return err
 	}
 	gathered := &g.shards[nearest.Shard]
-	gathered.ReplacementStarts = append(gathered.ReplacementStarts,
-		ReplacementStart{nearest.Origin, streams[nearest.Origin].End.Offset, gap.GetUnknownAdvanceBound(), gap.DigestPosting})
+	gathered.ReplacementStarts = append(gathered.ReplacementStarts, ReplacementStart{
+		nearest.Origin, streams[nearest.Origin].End.Offset, streams[nearest.Origin].Marker.Vector[nearest.Origin], gap.GetUnknownAdvanceBound(), gap.DigestPosting,
+	})
 	return g.Archive.appendRecords(nearest.Shard, nearest.Origin, replacement)
 }
 

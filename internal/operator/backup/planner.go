@@ -219,6 +219,12 @@ func (p *Planner) getLostPeriod(region int, stopTime time.Time) config.LostPerio
 			period.RestorePointLimit = min(period.RestorePointLimit, p.getCompleteTimestamp(fenced))
 		}
 	}
+	period.UnchangedUntil = period.After
+	for _, shard := range p.shards {
+		for _, start := range shard.ReplacementStarts {
+			period.UnchangedUntil = min(period.UnchangedUntil, start.After)
+		}
+	}
 	// The streams continue the restore points in use, which a repetition of this restore needs again.
 	for _, shard := range p.shards {
 		if timestamp := cut.NewVector(shard.RestorePointTimestamps)[region]; timestamp > 0 {

@@ -406,7 +406,7 @@ var plantedBugs = []plantedBug{
 		{"core/router/snapshot.go", "component < cutOff.Timestamp", "component+1e9 < cutOff.Timestamp"},
 	}},
 	{"time_mark_lags", "partition", []substitution{
-		{"core/ledger/history/receive.go", "timeMark{s.GetArrivalCount(), clock}", "timeMark{s.GetArrivalCount(), next.Vector[0]}"},
+		{"core/ledger/history/receive.go", "timeMark{s.GetArrivalCount(), clock,", "timeMark{s.GetArrivalCount(), next.Vector[0],"},
 	}},
 	{"keep_net_overlap", "catch_up", []substitution{
 		{"core/ledger/netchange/builder.go", "b.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n", "if sign > 0 {\nb.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n}\n"},

@@ -51,7 +51,7 @@ func (s *Store) ReceivePostings(origin int, batch stream.Batch) error {
 func (s *Store) RecordCut(next *cut.Cut, clock cut.Timestamp) {
 	s.advanceOffsetBounds()
 	s.cut, s.origins[s.region].marker = *next, *next
-	s.timeMarks.addMark(timeMark{s.GetArrivalCount(), clock})
+	s.timeMarks.addMark(timeMark{s.GetArrivalCount(), clock, s.getFinalTimestamp()})
 	s.markerBuffer = postings.AppendMarker(s.markerBuffer[:0], next, s.region, s.GetLogTable().InitialRegionCount)
 	s.appendOwnRecord(s.markerBuffer)
 }

@@ -145,8 +145,9 @@ func (s *Store) EncodeState() *wire.LedgerState {
 	regionCount := s.regionCount
 	state := &wire.LedgerState{
 		Cut: s.cut.Encode(regionCount), ArrivalCount: s.arrivalCount, WideArrivalCount: s.arrivals.countWideRecords(),
-		Archive: s.Archive.encodeState(), TimeMarks: s.timeMarks.encodeState(), Seed: s.seed.encodeState(regionCount),
+		Archive: s.Archive.encodeState(), Seed: s.seed.encodeState(regionCount),
 	}
+	s.timeMarks.encodeState(state)
 	for index := range regionCount {
 		state.Origins = append(state.Origins, s.origins[index].encodeState(regionCount))
 	}
@@ -165,7 +166,7 @@ func (s *Store) RestoreState(state *wire.LedgerState, lengths []uint64) error {
 	}
 	s.arrivals.setWideCount(state.WideArrivalCount)
 	s.seed = decodeSeed(state.Seed)
-	s.arrivalCount, s.cut, s.timeMarks = state.ArrivalCount, cut.Decode(state.Cut), decodeTimeMarks(state.TimeMarks)
+	s.arrivalCount, s.cut, s.timeMarks = state.ArrivalCount, cut.Decode(state.Cut), decodeTimeMarks(state)
 	for index, stored := range state.Origins {
 		if err := s.restoreOrigin(&s.origins[index], stored); err != nil {
 			return fmt.Errorf("restore origin %d of shard %d: %w", index, s.shard, err)

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const (
@@ -15,10 +16,10 @@ const (
 	markDensity = 16
 )
 
-// timeMark states that none of the first arrivalCount arrivals has a later timestamp.
+// timeMark states that none of the first arrivalCount arrivals has a later timestamp, and that all others are later than finalTimestamp.
 type timeMark struct {
-	arrivalCount uint64
-	timestamp    cut.Timestamp
+	arrivalCount              uint64
+	timestamp, finalTimestamp cut.Timestamp
 }
 
 // timeMarks is a sparse index from time to the arrival log, in ascending order. It decides no outcome, so replicas may differ in it.
@@ -38,20 +39,44 @@ func (m *timeMarks) addMark(mark timeMark) {
 	*m = marks
 }
 
-func (m timeMarks) encodeState() (encoded []uint64) {
+func (m timeMarks) encodeState(state *wire.LedgerState) {
 	var previous timeMark
 	for _, mark := range m {
-		encoded, previous = append(encoded, mark.arrivalCount-previous.arrivalCount, mark.timestamp-previous.timestamp), mark
+		state.TimeMarks, previous = append(state.TimeMarks, mark.arrivalCount-previous.arrivalCount, mark.timestamp-previous.timestamp), mark
+		state.TimeMarkLags = append(state.TimeMarkLags, mark.timestamp-mark.finalTimestamp)
 	}
-	return encoded
 }
 
-func decodeTimeMarks(encoded []uint64) (marks timeMarks) {
-	for mark := (timeMark{}); len(encoded) >= 2; encoded = encoded[2:] {
-		mark = timeMark{mark.arrivalCount + encoded[0], mark.timestamp + encoded[1]}
+func decodeTimeMarks(state *wire.LedgerState) (marks timeMarks) {
+	for mark, encoded := (timeMark{}), state.TimeMarks; len(encoded) >= 2; encoded = encoded[2:] {
+		if mark = (timeMark{arrivalCount: mark.arrivalCount + encoded[0], timestamp: mark.timestamp + encoded[1]}); len(marks) < len(state.TimeMarkLags) {
+			mark.finalTimestamp = mark.timestamp - state.TimeMarkLags[len(marks)]
+		}
 		marks = append(marks, mark)
 	}
 	return marks
+}
+
+// getFinalTimestamp returns a timestamp below those of all arrivals that the shard has yet to apply, backfill included.
+func (s *Store) getFinalTimestamp() cut.Timestamp {
+	timestamp := s.GetCutFloor()
+	for origin := range s.origins {
+		if missing := s.GetMissingHistory(origin); missing.Size > 0 {
+			timestamp = min(timestamp, missing.Timestamp)
+		}
+	}
+	return timestamp
+}
+
+// FindFinalTimestamp returns a timestamp below those of all arrivals from index on, future ones included.
+func (s *Store) FindFinalTimestamp(index uint64) cut.Timestamp {
+	if index >= s.arrivalCount {
+		return s.getFinalTimestamp()
+	}
+	if count := sort.Search(len(s.timeMarks), func(mark int) bool { return s.timeMarks[mark].arrivalCount > index }); count > 0 {
+		return s.timeMarks[count-1].finalTimestamp
+	}
+	return 0
 }
 
 // FindTimeFloor returns a number of arrivals that all have at most the given timestamp.

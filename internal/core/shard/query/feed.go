@@ -1,6 +1,12 @@
 package query
 
 import (
+	"errors"
+
+	"github.com/cespare/xxhash/v2"
+
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -11,6 +17,8 @@ const (
 	maxArrivalsPerFeedStep = 1024
 	// Each page waits for a quorum, so it must be able to hold many rounds' arrivals.
 	maxArrivalsPerFeedPage = 16 * maxArrivalsPerFeedStep
+	// maxShortPageArrivals take about as long to list as the packets that would leave them to a follower.
+	maxShortPageArrivals = 128
 )
 
 // feedScan is a page of the feed under construction.
@@ -20,6 +28,23 @@ type feedScan struct {
 	position       feedPosition
 	endIndex       uint64
 	remainingBytes int
+	// remainingCount is the number of payments that the page has room for.
+	remainingCount int
+	startTimestamp cut.Timestamp
+	// endTimestamp is the final timestamp at endIndex.
+	endTimestamp cut.Timestamp
+	partition    ids.Partition
+	hashes       ids.HashRange
+}
+
+func (s *feedScan) hasRoom() bool { return s.remainingCount > 0 && s.remainingBytes > 0 }
+
+func (s *feedScan) addArrival(arrival feedArrival) {
+	if arrival.payment != nil && arrival.timestamp >= s.startTimestamp {
+		s.page.Payments, s.page.Positions = append(s.page.Payments, arrival.payment), append(s.page.Positions, s.position)
+		s.remainingCount, s.remainingBytes = s.remainingCount-1, s.remainingBytes-len(arrival.payment)
+	}
+	s.position = arrival.nextPosition
 }
 
 // feedPosition is an index into a shard's arrival log, above a checksum of the arrival before it. The checksum
@@ -56,6 +81,11 @@ func (r *Reader) getFeedPosition(index uint64) (_ feedPosition, err error) {
 		err = r.ledger.History.ReadPostingAt(index-1, &previous)
 	}
 	return newFeedPosition(index, &previous), err
+}
+
+// IsShortFeedPage reports whether few arrivals follow the position of a READ_ARRIVALS.
+func (r *Reader) IsShortFeedPage(operation *call.Operation) bool {
+	return operation.PageSize == 0 || r.ledger.History.GetArrivalCount() <= getFeedIndex(operation.PageStart)+maxShortPageArrivals
 }
 
 // ReplyWithArrivals lists the confirmed payments in a range of the arrival log. Page size 0 asks for the log's end.
@@ -95,8 +125,7 @@ func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
 		return nil, err
 	}
 	if operation.PageSize > 0 && !skipsToStart && position != operation.PageStart {
-		r.reply.SendFailure(operation, wire.Code_RESTORED, "the history of shard %d has been replaced since cursor was issued; "+
-			"discard what the feed gave, and rebuild it from the empty cursor", r.shard)
+		r.reply.SendFailure(operation, wire.Code_RESTORED, "the history of shard %d has been replaced since cursor was issued", r.shard)
 		return nil, nil
 	}
 	// A token promises that the client's payments are listed, which netted ones are not yet.
@@ -107,57 +136,66 @@ func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
 	}
 	_, isIncomplete := r.ledger.History.FindIncompleteOrigin()
 	endIndex := min(arrivalCount, index+maxArrivalsPerFeedPage)
+	partition := operation.Position.GetFeedPartition().Decode()
+	firstShard, lastShard := partition.GetRanges(r.turn.ShardCount)
 	return &feedScan{
 		page: &wire.FeedPage{HasMore: endIndex < arrivalCount || isIncomplete}, position: position, endIndex: endIndex,
-		remainingBytes: wire.MaxPageBytes / r.turn.ShardCount,
+		remainingBytes: wire.MaxPageBytes / (lastShard - firstShard + 1), remainingCount: int(operation.PageSize),
+		startTimestamp: startTimestamp, endTimestamp: r.ledger.History.FindFinalTimestamp(endIndex), partition: partition, hashes: partition.GetHashes(),
 	}, nil
 }
 
+// errPageFull ends a scan of the arrivals.
+var errPageFull = errors.New("the page is full")
+
+// continueFeedScan uses the cache only for the whole feed. A partition would fill it with changes that its reader never gets.
 func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (hasMore bool, err error) {
-	page, index := scan.page, getFeedIndex(scan.position)
-	r.feedCache.useTime = r.turn.Now
-	var record postings.Record
-	for stepEnd := index + maxArrivalsPerFeedStep; index < scan.endIndex && len(page.Payments) < int(operation.PageSize) &&
-		scan.remainingBytes > 0; {
-		if index == stepEnd {
-			return true, nil
+	index, usesCache := getFeedIndex(scan.position), scan.partition.Count <= 1
+	stepEnd := min(scan.endIndex, index+maxArrivalsPerFeedStep)
+	for ; usesCache && index < stepEnd && scan.hasRoom(); index++ {
+		r.feedCache.useTime = r.turn.Now
+		arrival, found := r.feedCache.findArrival(index)
+		if !found {
+			break
 		}
-		arrival, err := r.readFeedArrival(index, &record)
-		if err != nil {
-			return false, err
-		}
-		if arrival.payment != nil && arrival.timestamp >= operation.Position.GetFeedStart() {
-			page.Payments, page.Positions = append(page.Payments, arrival.payment), append(page.Positions, scan.position)
-			scan.remainingBytes -= len(arrival.payment)
-		}
-		index++
-		scan.position = arrival.nextPosition
+		scan.addArrival(arrival)
+	}
+	if scan.hasRoom() {
+		err = r.ledger.History.ScanArrivals(index, stepEnd-index, func(record *postings.Record) error {
+			r.turn.Counters["feed_arrivals_read"]++
+			arrival := r.describeArrival(index, record, scan)
+			if usesCache {
+				r.feedCache.addArrival(index, arrival, feedCacheSize/r.turn.ShardCount)
+			}
+			index++
+			if scan.addArrival(arrival); !scan.hasRoom() {
+				return errPageFull
+			}
+			return nil
+		})
+	}
+	if scan.hasRoom() && index < scan.endIndex {
+		return true, err
 	}
 	r.sendFeedPage(operation, scan)
 	return false, nil
 }
 
-// readFeedArrival may use record as a buffer.
-func (r *Reader) readFeedArrival(index uint64, record *postings.Record) (feedArrival, error) {
-	if arrival, found := r.feedCache.findArrival(index); found {
-		return arrival, nil
-	}
-	if err := r.ledger.History.ReadPostingAt(index, record); err != nil {
-		return feedArrival{}, err
-	}
-	r.turn.Counters["feed_arrivals_read"]++
+func (r *Reader) describeArrival(index uint64, record *postings.Record, scan *feedScan) feedArrival {
 	arrival := feedArrival{timestamp: record.Timestamp, nextPosition: newFeedPosition(index+1, record)}
 	if !record.IsRefused() && record.Kind != postings.KindCredit && record.Kind != postings.KindRecorded && !record.IsPlacementOnly() &&
 		(record.Amount > 0 || !record.IsRestatement()) && (record.Kind != postings.KindGrant || record.GetFeedCorrection() != 0) &&
-		!r.ledger.Accounts.IsForeign(record.Account) {
+		!r.ledger.Accounts.IsForeign(record.Account) &&
+		(scan.partition.Count <= 1 || scan.hashes.Contains(xxhash.Sum64(r.ledger.Accounts.GetAccountID(record.Account)))) {
 		arrival.payment = wire.Marshal(r.DescribePayment(record))
 	}
-	r.feedCache.addArrival(index, arrival, feedCacheSize/r.turn.ShardCount)
-	return arrival, nil
+	return arrival
 }
 
 func (r *Reader) sendFeedPage(operation *call.Operation, scan *feedScan) {
-	page := scan.page
-	page.Positions, page.HasMore = append(page.Positions, scan.position), page.HasMore || getFeedIndex(scan.position) < scan.endIndex
+	page, index := scan.page, getFeedIndex(scan.position)
+	if page.Positions, page.FinalTimestamp = append(page.Positions, scan.position), scan.endTimestamp; index < scan.endIndex {
+		page.HasMore, page.FinalTimestamp = true, r.ledger.History.FindFinalTimestamp(index)
+	}
 	r.reply(operation, &wire.Response{Feed: page})
 }

@@ -40,9 +40,9 @@ func (c *feedCache) findArrival(index uint64) (_ feedArrival, found bool) {
 	return c.arrivals[index-c.firstIndex], true
 }
 
-// addArrival takes an arrival that findArrival has not found. It ignores one that is older than the cache.
+// addArrival ignores an arrival that the cache has, or that is older.
 func (c *feedCache) addArrival(index uint64, arrival feedArrival, sizeLimit int) {
-	if index < c.firstIndex {
+	if index < c.firstIndex+uint64(len(c.arrivals)) {
 		return
 	}
 	if index > c.firstIndex+uint64(len(c.arrivals)) {
