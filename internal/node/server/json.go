@@ -130,8 +130,11 @@ func marshalError(err error) []byte {
 	encoder.SetEscapeHTML(false)
 	body := map[string]any{"code": int(errorStatus.Code()), "message": errorStatus.Message()}
 	if details := pb.FindErrorDetails(err); details != nil {
-		body["details"] = map[string]string{
+		fields := map[string]any{
 			"cause": details.Cause.String(), "field": details.Field, "replacement_token": details.ReplacementToken, "rejected_token": details.RejectedToken,
+		}
+		if body["details"] = fields; details.Rewind != nil {
+			fields["rewind"] = map[string]any{"time": details.Rewind.Time.AsTime(), "cursor": details.Rewind.Cursor}
 		}
 	}
 	// Encoding integers and strings into memory cannot fail.

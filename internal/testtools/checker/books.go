@@ -22,6 +22,7 @@ type BookReads struct {
 	Holds    []HoldListing
 	Refunds  []RefundListing
 	Suffixes []FeedSuffix
+	Parts    []FeedPart
 	Accounts []AccountListing
 }
 
@@ -41,9 +42,10 @@ type RefundListing struct {
 	Refunds     []*pb.Payment
 }
 
-// FeedSuffix is the feed of any region from a start time to its end.
+// FeedSuffix is a partition of the feed of any region from a start time to its end.
 type FeedSuffix struct {
 	StartTime time.Time
+	Partition Partition
 	Changes   []*pb.Payment
 }
 
@@ -66,6 +68,9 @@ func (c *Checker) CheckBooks(changes []*pb.Payment, reads *BookReads) {
 	}
 	for _, listing := range reads.Accounts {
 		report(listing.checkAccounts(changes))
+	}
+	for _, part := range reads.Parts {
+		report(part.checkOrder(changes))
 	}
 	for _, suffix := range reads.Suffixes {
 		report(suffix.checkChanges(changes))
@@ -185,7 +190,7 @@ func (s *FeedSuffix) checkChanges(changes []*pb.Payment) error {
 		surplus[change.GetChangeId()]++
 	}
 	for _, change := range changes {
-		if !change.GetTime().AsTime().Before(s.StartTime) {
+		if !change.GetTime().AsTime().Before(s.StartTime) && s.Partition.hasAccount(change.GetAccountId()) {
 			surplus[change.GetChangeId()]--
 		}
 	}

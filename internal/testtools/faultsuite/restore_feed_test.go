@@ -5,6 +5,7 @@ package faultsuite
 import (
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,9 +29,13 @@ func TestFeedCursorsOfAllRegionsFailAfterARestore(t *testing.T) {
 	for region, cursor := range cursors {
 		_, err := c.clients[region].ListChanges(ctx, &pb.ListChangesRequest{Cursor: cursor})
 		require.ErrorIs(t, err, client.ErrRestored, region)
+		rewind := client.GetErrorDetails(err).GetRewind()
+		require.WithinDuration(t, time.Now(), rewind.GetTime().AsTime(), time.Hour)
+		_, err = c.clients[region].ListChanges(ctx, &pb.ListChangesRequest{Cursor: rewind.GetCursor()})
+		require.NoError(t, err)
 		output, err := exec.CommandContext(ctx, executable, "changes", "--data-dir", c.directory, "--region", region, "--cursor="+cursor).CombinedOutput()
 		require.Error(t, err, "%s", output)
-		require.Contains(t, string(output), "rebuild it from the empty cursor")
+		require.Contains(t, string(output), "and continue with the cursor")
 		require.NotContains(t, string(output), "To continue")
 
 		page, err := c.clients[region].ListChanges(ctx, new(pb.ListChangesRequest))

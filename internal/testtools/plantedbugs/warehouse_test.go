@@ -13,7 +13,26 @@ func init() {
 		plantedBug{"listing_restarts_in_upper_half", "split_shards", []substitution{
 			{listing, "LastHash: top.LastHash, FirstKey: top.FirstKey})", "LastHash: top.LastHash})"},
 		}},
+		plantedBug{"feed_is_final_beyond_its_position", "", []substitution{
+			{"core/shard/query/feed.go", "page.HasMore, page.FinalTimestamp = true, r.ledger.History.FindFinalTimestamp(index)", "page.HasMore = true"},
+		}},
+		plantedBug{"feed_is_final_beyond_its_merge", "", []substitution{{"core/router/feed.go", "len(remainder) > 0; remainder", "len(remainder) < 0; remainder"}}},
+		plantedBug{"feed_is_final_during_backfill", "partition,catch_up", []substitution{
+			{"core/ledger/history/time_mark.go", "missing.Size > 0 {", "missing.Size > 1<<60 {"},
+		}},
+		plantedBug{"partition_ignores_split", "split_shards", []substitution{
+			{"core/router/feed.go", "r.turn.GetShardMap().GetShardOfRange(firstRange + index)", "firstRange + index"},
+		}},
+		plantedBug{"rewind_ignores_final_time", "restore", []substitution{
+			{"node/server/feed.go", "min(position.GetFeedFinal(), ", "min(position.GetFeedFinal()+1e10, "},
+		}},
+		plantedBug{"rewind_ignores_summaries", "restore", []substitution{
+			{"operator/backup/planner.go", "min(period.UnchangedUntil, start.After)", "max(period.UnchangedUntil, start.After)"},
+		}},
 	)
+	linkBugs["TestRestoreFromPeersConservesMoney"] = []plantedBug{
+		{"rewind_ignores_lost_writes", "", []substitution{{"operator/backup/planner.go", "period.UnchangedUntil = period.After", "period.UnchangedUntil = period.Until"}}},
+	}
 	linkBugs["TestRequestsThatOvertakeACredit"] = []plantedBug{
 		{"account_page_skips_credit_barrier", "", []substitution{{"core/shard/follower_reads.go", "l.serveShardRead(operation, respond)", "l.serveRead(operation, respond)"}}},
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -28,6 +29,8 @@ type bookReader struct {
 	// suffix starts at suffixStart. It is nil until the load has started it.
 	suffix      *feedReader
 	suffixStart time.Time
+	// part follows a partition in the region of feed. It is nil until the load has started it.
+	part *feedReader
 }
 
 func (b *bookReader) sendReads() {
@@ -47,6 +50,10 @@ func (b *bookReader) sendReads() {
 	if b.s.random.drawChance(0.25) {
 		b.listAccounts()
 	}
+	if b.part == nil && b.s.cluster.GetClusterVersion() >= version.V6 {
+		b.part = &feedReader{s: b.s, region: b.feed.region, partition: b.s.drawPartition()}
+		b.part.followDuringLoad()
+	}
 	if b.suffix == nil && b.s.random.drawChance(0.05) {
 		b.startSuffix()
 		b.suffix.followDuringLoad()
@@ -56,7 +63,9 @@ func (b *bookReader) sendReads() {
 
 func (b *bookReader) startSuffix() {
 	b.suffix, b.suffixStart = &feedReader{s: b.s, region: b.s.getLastingRegion(b.drawRegion())}, b.drawTime()
-	b.suffix.query.StartTime = timestamppb.New(b.suffixStart)
+	if b.suffix.query.StartTime = timestamppb.New(b.suffixStart); b.s.cluster.GetClusterVersion() >= version.V6 {
+		b.suffix.partition = b.s.drawPartition()
+	}
 }
 
 // drawTime returns the exact time of a change, or a time near the present.
@@ -170,8 +179,29 @@ func (b *bookReader) verifyReads() {
 	if b.suffix != nil {
 		b.suffix.readToEnd()
 		// Every hold is closed, so neither feed grows any more.
-		b.reads.Suffixes = append(b.reads.Suffixes, checker.FeedSuffix{StartTime: b.suffixStart, Changes: b.suffix.changes})
+		b.reads.Suffixes = append(b.reads.Suffixes, checker.FeedSuffix{StartTime: b.suffixStart, Partition: b.suffix.partition, Changes: b.suffix.changes})
 		b.s.counters["sim_feed_suffix_changes"] += uint64(len(b.suffix.changes))
 	}
+	b.verifyPart()
 	b.s.checker.CheckBooks(b.feed.changes, &b.reads)
+}
+
+// verifyPart requires that the partition's final time passes its last change. It then moves the reader to any region.
+func (b *bookReader) verifyPart() {
+	if b.part == nil {
+		return
+	}
+	isProvisional := func(change *pb.Payment) bool { return change.GetTime().AsTime().After(b.part.finalTime) }
+	for deadline := b.s.now + recoveryTimeout; ; b.s.runFor(feedPollInterval) {
+		if b.part.readToEnd(); !slices.ContainsFunc(b.part.changes, isProvisional) {
+			break
+		} else if b.s.now > deadline {
+			failRun("the final_time of region %d stays at %v", b.part.region, b.part.finalTime)
+		}
+	}
+	if !b.s.hasRestoredRegion() { // A rewind may change the order.
+		b.reads.Parts = append(b.reads.Parts, checker.FeedPart{Partition: b.part.partition, Changes: b.part.changes})
+	}
+	b.s.counters["sim_feed_partition_changes"] += uint64(len(b.part.changes))
+	b.part.checkRewind(b.s.getLastingRegion(b.drawRegion()))
 }

@@ -182,10 +182,15 @@ func (c *client) readStatement(region int, account checker.AccountIndex, account
 
 // feedReader follows one region's change feed through the faults, from any node.
 type feedReader struct {
-	s       *simulation
-	region  int
-	query   pb.ListChangesRequest
-	changes []*pb.Payment
+	s         *simulation
+	region    int
+	query     pb.ListChangesRequest
+	changes   []*pb.Payment
+	partition checker.Partition
+	// finalTime is that of the last page or rewind.
+	finalTime time.Time
+	// hasMoved means that the cursor is of another region.
+	hasMoved bool
 	// lastMessage is that of the last response, if it failed.
 	lastMessage string
 	// books is nil unless the traffic has reads that are checked against this feed.
@@ -195,18 +200,28 @@ type feedReader struct {
 // readPage calls done with whether the reader has reached the end of the feed.
 func (f *feedReader) readPage(done func(isAtEnd bool)) {
 	converter, request := f.s.regions[f.region].converter, new(wire.Request)
-	requireValid(converter.ConvertListChanges(&f.query, request))
+	if f.query.Partition = f.partition.String(); f.query.Cursor != "" && f.s.random.drawChance(0.5) {
+		f.query.Partition = ""
+	}
+	if err := converter.ConvertListChanges(&f.query, request); err != nil {
+		f.applyRewind(err)
+		// The converter learns the configuration from an answer.
+		request = &wire.Request{Operation: wire.Operation_STATUS}
+	}
 	f.s.sendRequest(f.s.drawEntryNode(f.region), request, server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) {
-		f.lastMessage = response.GetMessage()
+		if f.lastMessage = response.GetMessage(); response.GetFeed() == nil {
+			f.applyRewind(converter.ConvertFeedError(request, response))
+			done(false)
+			return
+		}
 		page := converter.RenderChanges(request, response)
-		if response.GetCode() == wire.Code_OK {
-			f.s.checkTimes(page.GetChanges())
-			f.changes, f.query.Cursor, f.query.StartTime = append(f.changes, page.GetChanges()...), page.GetNextCursor(), nil
+		f.s.checkTimes(page.GetChanges())
+		if err := checker.CheckFeedPage(f.partition, f.finalTime, page); err != nil {
+			failRun("the feed of region %d: %v", f.region, err)
 		}
-		if response.GetCode() == wire.Code_RESTORED && f.s.hasRestoredRegion() {
-			f.changes, f.query.Cursor = nil, ""
-		}
-		done(response.GetCode() == wire.Code_OK && !page.GetHasMore())
+		f.changes, f.query.Cursor, f.query.StartTime = append(f.changes, page.GetChanges()...), page.GetNextCursor(), nil
+		f.finalTime = page.GetFinalTime().AsTime()
+		done(!page.GetHasMore())
 	})
 }
 

@@ -73,6 +73,12 @@ func (s *simulation) runRegionLoss(variant lossVariant) {
 	deposed, removeDeposed := openArchive(l.finalCluster)
 	defer removeDeposed()
 	salvaged.RecordRestores(s.cluster)
+	for _, region := range []int{l.region, s.random.IntN(len(s.regions))} {
+		feed := &feedReader{s: s, region: region}
+		feed.readToEnd()
+		feed.followUntil(func() bool { return l.lossTime != 0 })
+		s.client.feedReaders = append(s.client.feedReaders, feed)
+	}
 	l.writeUntilLoss(salvaged, deposed)
 	l.restoreFromSources(salvaged, deposed)
 	periods := s.cluster.Regions[l.region].Restore.LostPeriods

@@ -301,6 +301,8 @@ func (j *jointLoss) runIsolatedWrites(drawWrite func() jointWrite, copyProbabili
 
 func (j *jointLoss) runScenario(drawWrite func() jointWrite) {
 	sources := j.runIsolatedWrites(drawWrite, 0.25)
+	feed := &feedReader{s: j.simulation, region: j.lost[0]}
+	feed.readToEnd()
 	j.loseAndRestore(j.lost, sources...)
 
 	switch j.runFor(j.random.drawUniform(time.Second)); j.random.IntN(3) {
@@ -318,6 +320,7 @@ func (j *jointLoss) runScenario(drawWrite func() jointWrite) {
 		j.loseAndRestore(j.lost, sources...)
 	}
 	j.requireCompleteReplay()
+	feed.checkRewind(j.lost[1])
 }
 
 // runFencedScenario restores one region after the other, and replays after each. The last replay may follow one of an incomplete record.

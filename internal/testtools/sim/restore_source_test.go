@@ -222,9 +222,12 @@ func TestReturnToABackupFromBeforeARestoreFencesItsDisksAndTokens(t *testing.T) 
 	lost := f.callNode(f.drawServer(regionUS), newBillRequest())
 	lostToken := f.regions[regionUS].converter.RenderWrite(newBillRequest(), lost).GetConsistencyToken()
 	target := f.drawServer(regionUS)
-	oldDisk := target.disk
+	oldDisk, feed := target.disk, &feedReader{s: f.simulation, region: regionUS}
+	f.runFor(3 * time.Second)
+	feed.readToEnd()
 
 	f.restoreAllRegions(atBackup, archive)
+	feed.checkRewind(regionUS)
 	f.requireBalances("1000", "0")
 	replacement := f.loss.readAccount(1, ledgertest.Payer, lostToken).GetDetails().GetReplacementToken()
 	require.NotEmpty(t, replacement)

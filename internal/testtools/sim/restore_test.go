@@ -146,6 +146,12 @@ func (r restoreRun) requireConsistency() {
 		require.Equal(r.t, total.GetNetInflow(), total.GetBalanceSum())
 	}
 	r.requireConservation()
+	for _, feed := range r.client.feedReaders {
+		feed.checkRewind(feed.region)
+		if part := feed.books.part; part != nil {
+			part.checkRewind(r.random.IntN(len(r.regions)))
+		}
+	}
 }
 
 func TestRestoreFromPeersConservesMoney(t *testing.T) {

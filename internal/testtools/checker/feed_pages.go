@@ -1,0 +1,83 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// isReplayedRightsChange reports whether change may follow a page whose final_time is at or after its time.
+func isReplayedRightsChange(change *pb.Payment) bool {
+	return change.GetKind() == pb.PaymentKind_rights_change && change.ReplayTokenName != nil
+}
+
+// CheckFeedPage returns an error unless page may follow a page of partition whose final_time was finalTime.
+func CheckFeedPage(partition Partition, finalTime time.Time, page *pb.ListChangesResponse) error {
+	if page.GetFinalTime().AsTime().Before(finalTime) || page.GetPartition() != partition.String() {
+		return fmt.Errorf("a page of partition %q with final_time %v follows one of partition %q with %v", page.GetPartition(), page.GetFinalTime().AsTime(), partition, finalTime)
+	}
+	for _, change := range page.GetChanges() {
+		if !partition.hasAccount(change.GetAccountId()) || !change.GetTime().AsTime().After(finalTime) && !isReplayedRightsChange(change) {
+			return fmt.Errorf("{%v} follows a page of partition %q with final_time %v", change, partition, finalTime)
+		}
+	}
+	return nil
+}
+
+// FeedPart is a partition of the feed of the same region, from its start to its end.
+type FeedPart struct {
+	Partition Partition
+	Changes   []*pb.Payment
+}
+
+// checkOrder requires that each account of the partition has its changes in the order of the whole feed.
+func (p *FeedPart) checkOrder(changes []*pb.Payment) error {
+	remainders := map[string][]*pb.Payment{}
+	for _, change := range changes {
+		if p.Partition.hasAccount(change.GetAccountId()) {
+			remainders[change.GetAccountId()] = append(remainders[change.GetAccountId()], change)
+		}
+	}
+	for _, change := range p.Changes {
+		expected := remainders[change.GetAccountId()]
+		if len(expected) == 0 || !proto.Equal(expected[0], change) {
+			return fmt.Errorf("partition %q of the feed has {%v}, where the whole feed has %v", p.Partition, change, expected[:min(1, len(expected))])
+		}
+		if remainders[change.GetAccountId()] = expected[1:]; len(expected) == 1 {
+			delete(remainders, change.GetAccountId())
+		}
+	}
+	if len(remainders) > 0 {
+		return fmt.Errorf("partition %q of the feed lacks {%v}", p.Partition, remainders[slices.Min(slices.Collect(maps.Keys(remainders)))][0])
+	}
+	return nil
+}
+
+// CompareRewoundFeed returns an error unless a consumer that has rewound has the same changes up to finalTime as one that has read the
+// present feed from its start.
+func CompareRewoundFeed(rewound, reread []*pb.Payment, finalTime time.Time) error {
+	remainder := map[string]*pb.Payment{}
+	isCompared := func(change *pb.Payment) bool {
+		return !change.GetTime().AsTime().After(finalTime) && !isReplayedRightsChange(change)
+	}
+	for _, change := range reread {
+		if isCompared(change) {
+			remainder[change.GetChangeId()] = change
+		}
+	}
+	for _, change := range rewound {
+		if expected := remainder[change.GetChangeId()]; isCompared(change) && !proto.Equal(expected, change) {
+			return fmt.Errorf("after a rewind, a consumer has {%v}, and the feed has {%v}, or has it only once", change, expected)
+		}
+		delete(remainder, change.GetChangeId())
+	}
+	if len(remainder) > 0 {
+		return fmt.Errorf("after a rewind, a consumer lacks %d changes, such as {%v}", len(remainder), remainder[slices.Min(slices.Collect(maps.Keys(remainder)))])
+	}
+	return nil
+}
