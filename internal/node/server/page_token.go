@@ -92,6 +92,11 @@ func (c *Converter) parseListingToken(text, scope string) ([]byte, error) {
 				"page_token was issued before a restore of region %s; start again from the first page", region.Name)
 		}
 	}
+	if err != nil {
+		if _, err := c.parseToken("page_token", text, addRestoreCount(scope, region.Restore.Count+1)); err == nil {
+			return nil, status.Errorf(codes.Unavailable, "page_token was issued after a restore of region %s that this node does not know of yet", region.Name)
+		}
+	}
 	return payload, err
 }
 

@@ -30,7 +30,7 @@ func TestPageTokenFromBeforeARestoreIsRejected(t *testing.T) {
 			return converter.RenderStatement(request, response).GetNextPageToken(), err
 		},
 	} {
-		for issuedAfter, expected := range []codes.Code{codes.FailedPrecondition, codes.FailedPrecondition, codes.OK} {
+		for issuedAfter, expected := range []codes.Code{codes.FailedPrecondition, codes.FailedPrecondition, codes.OK, codes.Unavailable} {
 			pageToken, err := readPage(newConverter(uint64(issuedAfter)), "")
 			require.NoError(t, err)
 			_, err = readPage(newConverter(2), pageToken)
@@ -58,4 +58,59 @@ func TestTokensOfADiscardedHistoryWithTheSameRestoreCountAreRejected(t *testing.
 		require.Equal(t, expected, status.Code(current.ConvertListChanges(&pb.ListChangesRequest{Cursor: page.NextCursor}, new(wire.Request))))
 		require.Equal(t, expected == codes.OK, page.RestoreCount == current.RenderChanges(new(wire.Request), feed).RestoreCount)
 	}
+}
+
+func TestRewindIsTheEarlierOfTheFinalTimeAndTheRestoresSince(t *testing.T) {
+	newConverter := func(region int, unchangedTimestamps ...uint64) *Converter {
+		cluster := newTestCluster()
+		for _, timestamp := range unchangedTimestamps {
+			restore := &cluster.Regions[1].Restore
+			restore.Count, restore.LostPeriods = restore.Count+1, append(restore.LostPeriods, config.LostPeriod{Until: timestamp + 50, UnchangedUntil: timestamp})
+		}
+		return NewConverter(cluster, region)
+	}
+	// rewindCursor answers as a router that finds another restore count.
+	rewindCursor := func(converter *Converter, cursor string) (*wire.Position, codes.Code) {
+		request := new(wire.Request)
+		err := converter.ConvertListChanges(&pb.ListChangesRequest{Cursor: cursor}, request)
+		if err == nil {
+			err = converter.ConvertFeedError(request, wire.NewFailure(wire.Code_RESTORED, "restored"))
+		}
+		rewind := pb.FindErrorDetails(err).GetRewind()
+		if rewind == nil {
+			return nil, status.Code(err)
+		}
+		require.NoError(t, converter.ConvertListChanges(&pb.ListChangesRequest{Cursor: rewind.Cursor, Partition: "1/2"}, request))
+		require.EqualValues(t, request.Position.FeedFinal, rewind.Time.AsTime().UnixNano())
+		return request.Position, status.Code(err)
+	}
+	renderCursor := func(issuer *Converter, position *wire.Position, finalTimestamp uint64) string {
+		return issuer.RenderChanges(&wire.Request{Position: position}, &wire.Response{Feed: &wire.FeedPage{
+			Positions: make([]uint64, issuer.cluster.ShardCount), FinalTimestamp: finalTimestamp,
+			RestoreCount: issuer.cluster.CountRestores(), RestoreLineage: issuer.cluster.GetRestoreLineage(),
+		}}).NextCursor
+	}
+	first := &wire.Position{FeedStart: 150, FeedPartition: &wire.Partition{Index: 1, Count: 2}}
+	cursor := renderCursor(newConverter(0, 100), first, 500)
+	for name, test := range map[string]struct {
+		converter                    *Converter
+		expectedCode                 codes.Code
+		expectedFinal, expectedStart uint64
+	}{
+		"a later restore":        {newConverter(0, 100, 900), codes.FailedPrecondition, 500, 501},
+		"two restores":           {newConverter(0, 100, 300, 400), codes.FailedPrecondition, 300, 301},
+		"before start_time":      {newConverter(0, 100, 120), codes.FailedPrecondition, 120, 150},
+		"another first restore":  {newConverter(0, 101, 900), codes.FailedPrecondition, 0, 150},
+		"another region":         {newConverter(1, 100), codes.InvalidArgument, 500, 501},
+		"and a restore":          {newConverter(1, 100, 300), codes.InvalidArgument, 300, 301},
+		"a node that lags":       {newConverter(0), codes.Unavailable, 0, 0},
+		"and is in other region": {newConverter(1), codes.Unavailable, 0, 0},
+	} {
+		position, code := rewindCursor(test.converter, cursor)
+		require.Equal(t, []any{test.expectedCode, test.expectedFinal, test.expectedStart}, []any{code, position.GetFeedFinal(), position.GetFeedStart()}, name)
+	}
+
+	rewound, _ := rewindCursor(newConverter(0, 100, 400), cursor)
+	again, _ := rewindCursor(newConverter(0, 100, 400, 200), renderCursor(newConverter(0, 100, 400), rewound, 800))
+	require.EqualValues(t, 201, again.FeedStart, "a second rewind may precede the first")
 }

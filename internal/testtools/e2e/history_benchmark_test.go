@@ -144,6 +144,33 @@ func BenchmarkFollowFeed(b *testing.B) {
 	b.ReportMetric(float64(changeCount)/time.Since(start).Seconds(), "reread-changes/s")
 }
 
+// BenchmarkFeedPartitions reads eight partitions of the feed to their ends, from ESCROWDB_FEED_START in RFC 3339 or else from the first change.
+func BenchmarkFeedPartitions(b *testing.B) {
+	const partitionCount = 8
+	var startTime *timestamppb.Timestamp
+	if text := os.Getenv("ESCROWDB_FEED_START"); text != "" {
+		parsed, err := time.Parse(time.RFC3339, text)
+		require.NoError(b, err)
+		startTime = timestamppb.New(parsed)
+	}
+	ledger, start := openBenchmarkClient(b), time.Now()
+	var readers sync.WaitGroup
+	var changeCount atomic.Int64
+	for index := range partitionCount {
+		readers.Go(func() {
+			first := &pb.ListChangesRequest{StartTime: startTime, Partition: fmt.Sprintf("%d/%d", index, partitionCount)}
+			for page, err := range ledger.FollowChangesFrom(b.Context(), first) {
+				if changeCount.Add(int64(len(page.GetChanges()))); !assert.NoError(b, err) || !page.GetHasMore() {
+					break
+				}
+			}
+		})
+	}
+	readers.Wait()
+	b.ReportMetric(float64(changeCount.Load()), "changes")
+	b.ReportMetric(float64(changeCount.Load())/time.Since(start).Seconds(), "changes/s")
+}
+
 // BenchmarkHeavyReaders reports the latency of deposits while clients read the largest pages without a pause.
 func BenchmarkHeavyReaders(b *testing.B) {
 	ledger, ctx := openBenchmarkClient(b), b.Context()

@@ -15,6 +15,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/operator/exporter"
 )
 
@@ -79,4 +81,48 @@ func TestBalancesAtATimeAreEqualInEveryInterface(t *testing.T) {
 	unchanged, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, content, unchanged)
+}
+
+func TestPartitionsOfTheFeedBecomeFinalAndContinueInAnotherRegion(t *testing.T) {
+	const partitionCount = 3
+	c := getSharedCluster(t)
+	start, expected := time.Now().UTC().Format(time.RFC3339Nano), map[string]bool{}
+	for range 12 {
+		expected[c.openAccount(t, "us", 1)] = true
+	}
+	endTime, listed := time.Now(), map[string]bool{}
+	var cursors [partitionCount]string
+	for index := range cursors {
+		partition := fmt.Sprintf("%d/%d", index, partitionCount)
+		first := c.getJSON(t, "us", "/v1/changes?page_size=1&partition="+partition+"&start_time="+start)
+		for _, change := range first["changes"].([]any) {
+			listed[change.(jsonObject)["account_id"].(string)] = true
+		}
+		for page, err := range c.clients["us"].FollowChangesFrom(newContext(t), &pb.ListChangesRequest{Cursor: first["next_cursor"].(string)}) {
+			require.NoError(t, err)
+			require.Equal(t, partition, page.GetPartition())
+			for _, change := range page.GetChanges() {
+				require.Equal(t, index, ids.GetShard(change.GetAccountId(), partitionCount))
+				listed[change.GetAccountId()] = true
+			}
+			if cursors[index] = page.GetNextCursor(); page.GetFinalTime().AsTime().After(endTime) {
+				break
+			}
+		}
+	}
+	require.Subset(t, listed, expected)
+
+	require.Contains(t, c.sendHTTP(t, httpRequest{region: "us", path: "/v1/changes?partition=1/3&cursor=" + cursors[0]}).body["message"], "issued for partition 0/3")
+	laterID := c.openAccount(t, "eu", 1)
+	cursor := cursors[ids.GetShard(laterID, partitionCount)]
+	answer := c.sendHTTP(t, httpRequest{region: "eu", path: "/v1/changes?cursor=" + cursor})
+	require.Equal(t, http.StatusBadRequest, answer.statusCode)
+	rewind := answer.body["details"].(jsonObject)["rewind"].(jsonObject)
+	_, err := c.clients["eu"].ListChanges(newContext(t), &pb.ListChangesRequest{Cursor: cursor})
+	require.Equal(t, rewind["time"], client.GetErrorDetails(err).GetRewind().GetTime().AsTime().Format(time.RFC3339Nano))
+	output := c.runCommandLine(t, fmt.Sprintf("changes --region eu --partition %d/3 --cursor=%s", ids.GetShard(laterID, partitionCount), rewind["cursor"]))
+	require.Contains(t, output, laterID)
+	for accountID := range expected {
+		require.NotContains(t, output, accountID)
+	}
 }

@@ -52,7 +52,7 @@ func (l *accountLister) isFinished() bool { return len(l.listing.Pages) > 0 && l
 func (l *accountLister) readPage(done func()) {
 	converter, request, target := l.s.regions[l.region].converter, new(wire.Request), l.s.drawEntryNode(l.region)
 	err := converter.ConvertListAccounts(&l.query, request)
-	if status.Code(err) == codes.FailedPrecondition && l.s.hasRestoredRegion() {
+	if code := status.Code(err); (code == codes.FailedPrecondition || code == codes.Unavailable) && l.s.hasRestoredRegion() {
 		l.query.PageToken, l.listing.Pages = "", nil
 		err = converter.ConvertListAccounts(&l.query, request)
 	}

@@ -92,11 +92,22 @@ func BenchmarkWarehouseReads(b *testing.B) {
 		}
 		return count
 	}
+	readFeed := func(partition ids.Partition) (count int) {
+		position, err := reader.getFeedPosition(openingCount)
+		require.NoError(b, err)
+		for hasMore := true; hasMore; hasMore, position = response.Feed.HasMore, response.Feed.Positions[len(response.Feed.Payments)] {
+			readPage(reader.ReplyWithArrivals, &wire.Request{PageStart: position, PageSize: 10000, Position: &wire.Position{FeedPartition: wire.EncodePartition(partition)}})
+			count += len(response.Feed.Payments)
+		}
+		return count
+	}
 	for b.Loop() {
+		reportTime("ns/change", func() int { return readFeed(ids.Partition{}) })
+		reportTime("ns/change-of-half", func() int { return readFeed(ids.Partition{Count: 2}) })
 		// The log has no time marks, so this also scans the openings.
 		reportTime("ns/scanned-arrival", func() int { return listAccounts(ids.Partition{}, 1, 1) * int(state.History.GetArrivalCount()) })
 		reportTime("ns/account", func() int { return listAccounts(ids.Partition{}, 10000, math.MaxInt) })
 		reportTime("ns/account-of-half", func() int { return listAccounts(ids.Partition{Count: 2}, 10000, math.MaxInt) })
-		reader.balanceCache = nil
+		reader.balanceCache, reader.feedCache = nil, feedCache{}
 	}
 }
