@@ -11,10 +11,8 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
-// isReplayedRightsChange reports whether change may follow a page whose final_time is at or after its time.
-func isReplayedRightsChange(change *pb.Payment) bool {
-	return change.GetKind() == pb.PaymentKind_rights_change && change.ReplayTokenName != nil
-}
+// keepsTimeInReplay reports whether a replay of change has its original time, and so may follow a page whose final_time is later.
+func keepsTimeInReplay(change *pb.Payment) bool { return change.GetKind() == pb.PaymentKind_rights_change }
 
 // CheckFeedPage returns an error unless page may follow a page of partition whose final_time was finalTime.
 func CheckFeedPage(partition Partition, finalTime time.Time, page *pb.ListChangesResponse) error {
@@ -22,7 +20,7 @@ func CheckFeedPage(partition Partition, finalTime time.Time, page *pb.ListChange
 		return fmt.Errorf("a page of partition %q with final_time %v follows one of partition %q with %v", page.GetPartition(), page.GetFinalTime().AsTime(), partition, finalTime)
 	}
 	for _, change := range page.GetChanges() {
-		if !partition.hasAccount(change.GetAccountId()) || !change.GetTime().AsTime().After(finalTime) && !isReplayedRightsChange(change) {
+		if !partition.hasAccount(change.GetAccountId()) || !change.GetTime().AsTime().After(finalTime) && (page.GetRestoreCount() == 0 || !keepsTimeInReplay(change)) {
 			return fmt.Errorf("{%v} follows a page of partition %q with final_time %v", change, partition, finalTime)
 		}
 	}
@@ -63,7 +61,7 @@ func (p *FeedPart) checkOrder(changes []*pb.Payment) error {
 func CompareRewoundFeed(rewound, reread []*pb.Payment, finalTime time.Time) error {
 	remainder := map[string]*pb.Payment{}
 	isCompared := func(change *pb.Payment) bool {
-		return !change.GetTime().AsTime().After(finalTime) && !isReplayedRightsChange(change)
+		return !change.GetTime().AsTime().After(finalTime) && !keepsTimeInReplay(change)
 	}
 	for _, change := range reread {
 		if isCompared(change) {

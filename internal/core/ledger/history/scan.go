@@ -47,6 +47,11 @@ func (w *streamWindow) hasRecord(offset uint64) bool {
 // ScanArrivals calls visit with count postings in order of arrival, from the index first. Their accounts' rows are
 // prefetched.
 func (s *Store) ScanArrivals(first, count uint64, visit func(record *postings.Record) error) error {
+	return s.ScanArrivalBatches(first, count, func(batch []postings.Record) error { return s.accounts.VisitPrefetched(batch, visit) })
+}
+
+// ScanArrivalBatches is ScanArrivals for a visit that prefetches by itself. A batch is valid until visit returns.
+func (s *Store) ScanArrivalBatches(first, count uint64, visit func(batch []postings.Record) error) error {
 	var windows [config.MaxRegions]streamWindow
 	for end := first + count; first < end; first += ApplyBatchSize {
 		batch := s.recordBatch[:min(ApplyBatchSize, end-first)]
@@ -70,7 +75,7 @@ func (s *Store) ScanArrivals(first, count uint64, visit func(record *postings.Re
 				return err
 			}
 		}
-		if err := s.accounts.VisitPrefetched(batch, visit); err != nil {
+		if err := visit(batch); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +21,7 @@ import (
 )
 
 // paymentKinds is indexed by postings.Posting.GetSource.
-var paymentKinds = map[postings.Kind]pb.PaymentKind{
+var paymentKinds = [math.MaxUint8 + 1]pb.PaymentKind{
 	postings.KindOpening:    pb.PaymentKind_opening,
 	postings.KindDeposit:    pb.PaymentKind_deposit,
 	postings.KindWithdrawal: pb.PaymentKind_withdrawal,
@@ -110,7 +111,12 @@ func (r *Reader) describeAccount(state *wire.AccountState, accountID string, acc
 
 // DescribePayment converts a requested posting or an expiry.
 func (r *Reader) DescribePayment(record *postings.Record) *pb.Payment {
-	payment := &pb.Payment{
+	return r.describePaymentIn(new(pb.Payment), record)
+}
+
+// describePaymentIn overwrites and returns payment.
+func (r *Reader) describePaymentIn(payment *pb.Payment, record *postings.Record) *pb.Payment {
+	*payment = pb.Payment{
 		Id: r.getPaymentID(record), Status: pb.Status_confirmed, Reason: record.Refusal,
 		Kind: paymentKinds[record.GetSource()], Amount: record.Amount, Payees: record.GetPayees(), Time: describeTime(record.GetDecisionTime()),
 		RelatedId: r.formatID(record, record.GetRelatedName()),

@@ -5,8 +5,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -19,6 +21,7 @@ const (
 	maxArrivalsPerFeedPage = 16 * maxArrivalsPerFeedStep
 	// maxShortPageArrivals take about as long to list as the packets that would leave them to a follower.
 	maxShortPageArrivals = 128
+	paymentsPerBuffer    = 128
 )
 
 // feedScan is a page of the feed under construction.
@@ -33,11 +36,27 @@ type feedScan struct {
 	startTimestamp cut.Timestamp
 	// endTimestamp is the final timestamp at endIndex.
 	endTimestamp cut.Timestamp
-	partition    ids.Partition
-	hashes       ids.HashRange
+	// isWhole means that hashes has all accounts. Only the whole feed uses the cache, which a partition would fill with changes that its reader never gets.
+	isWhole bool
+	hashes  ids.HashRange
+	// payment and buffer serve the encoding of one change after the other.
+	payment pb.Payment
+	buffer  []byte
 }
 
 func (s *feedScan) hasRoom() bool { return s.remainingCount > 0 && s.remainingBytes > 0 }
+
+// encodePayment returns a part of a buffer that the page's payments share.
+func (s *feedScan) encodePayment(payment *pb.Payment) []byte {
+	size := payment.SizeVT()
+	if size > len(s.buffer) {
+		s.buffer = make([]byte, size*min(paymentsPerBuffer, 1+len(s.page.Payments)))
+	}
+	encoded := s.buffer[:size:size]
+	s.buffer = s.buffer[size:]
+	_, _ = payment.MarshalToSizedBufferVT(encoded) // The generated code has no error.
+	return encoded
+}
 
 func (s *feedScan) addArrival(arrival feedArrival) {
 	if arrival.payment != nil && arrival.timestamp >= s.startTimestamp {
@@ -141,18 +160,17 @@ func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
 	return &feedScan{
 		page: &wire.FeedPage{HasMore: endIndex < arrivalCount || isIncomplete}, position: position, endIndex: endIndex,
 		remainingBytes: wire.MaxPageBytes / (lastShard - firstShard + 1), remainingCount: int(operation.PageSize),
-		startTimestamp: startTimestamp, endTimestamp: r.ledger.History.FindFinalTimestamp(endIndex), partition: partition, hashes: partition.GetHashes(),
+		startTimestamp: startTimestamp, endTimestamp: r.ledger.History.FindFinalTimestamp(endIndex), isWhole: partition.Count <= 1, hashes: partition.GetHashes(),
 	}, nil
 }
 
 // errPageFull ends a scan of the arrivals.
 var errPageFull = errors.New("the page is full")
 
-// continueFeedScan uses the cache only for the whole feed. A partition would fill it with changes that its reader never gets.
 func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (hasMore bool, err error) {
-	index, usesCache := getFeedIndex(scan.position), scan.partition.Count <= 1
+	index := getFeedIndex(scan.position)
 	stepEnd := min(scan.endIndex, index+maxArrivalsPerFeedStep)
-	for ; usesCache && index < stepEnd && scan.hasRoom(); index++ {
+	for ; scan.isWhole && index < stepEnd && scan.hasRoom(); index++ {
 		r.feedCache.useTime = r.turn.Now
 		arrival, found := r.feedCache.findArrival(index)
 		if !found {
@@ -161,35 +179,54 @@ func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (ha
 		scan.addArrival(arrival)
 	}
 	if scan.hasRoom() {
-		err = r.ledger.History.ScanArrivals(index, stepEnd-index, func(record *postings.Record) error {
-			r.turn.Counters["feed_arrivals_read"]++
-			arrival := r.describeArrival(index, record, scan)
-			if usesCache {
-				r.feedCache.addArrival(index, arrival, feedCacheSize/r.turn.ShardCount)
-			}
-			index++
-			if scan.addArrival(arrival); !scan.hasRoom() {
-				return errPageFull
-			}
-			return nil
-		})
+		err = r.ledger.History.ScanArrivalBatches(index, stepEnd-index, func(batch []postings.Record) error { return r.addFeedBatch(scan, batch) })
 	}
-	if scan.hasRoom() && index < scan.endIndex {
+	if scan.hasRoom() && getFeedIndex(scan.position) < scan.endIndex {
 		return true, err
 	}
 	r.sendFeedPage(operation, scan)
 	return false, nil
 }
 
-func (r *Reader) describeArrival(index uint64, record *postings.Record, scan *feedScan) feedArrival {
-	arrival := feedArrival{timestamp: record.Timestamp, nextPosition: newFeedPosition(index+1, record)}
-	if !record.IsRefused() && record.Kind != postings.KindCredit && record.Kind != postings.KindRecorded && !record.IsPlacementOnly() &&
+// isListed reports whether the feed has a change for record.
+func (r *Reader) isListed(record *postings.Record) bool {
+	return !record.IsRefused() && record.Kind != postings.KindCredit && record.Kind != postings.KindRecorded && !record.IsPlacementOnly() &&
 		(record.Amount > 0 || !record.IsRestatement()) && (record.Kind != postings.KindGrant || record.GetFeedCorrection() != 0) &&
-		!r.ledger.Accounts.IsForeign(record.Account) &&
-		(scan.partition.Count <= 1 || scan.hashes.Contains(xxhash.Sum64(r.ledger.Accounts.GetAccountID(record.Account)))) {
-		arrival.payment = wire.Marshal(r.DescribePayment(record))
+		!r.ledger.Accounts.IsForeign(record.Account)
+}
+
+// addFeedBatch takes the arrivals from the scan's position on.
+func (r *Reader) addFeedBatch(scan *feedScan, batch []postings.Record) error {
+	var isListed [history.ApplyBatchSize]bool
+	keys := make([]postings.AccountKey, 0, history.ApplyBatchSize)
+	for index := range batch {
+		if isListed[index] = r.isListed(&batch[index]); isListed[index] {
+			keys = append(keys, batch[index].Account)
+		}
 	}
-	return arrival
+	// The rows and then the IDs are loaded in loops of their own, so that their cache misses overlap.
+	r.ledger.Accounts.PrefetchRows(keys)
+	var accountIDs [history.ApplyBatchSize][]byte
+	for index := range batch {
+		if isListed[index] {
+			accountIDs[index] = r.ledger.Accounts.GetAccountID(batch[index].Account)
+		}
+	}
+	r.turn.Counters["feed_arrivals_read"] += uint64(len(batch))
+	for index := range batch {
+		record, arrivalIndex := &batch[index], getFeedIndex(scan.position)
+		arrival := feedArrival{timestamp: record.Timestamp, nextPosition: newFeedPosition(arrivalIndex+1, record)}
+		if isListed[index] && (scan.isWhole || scan.hashes.Contains(xxhash.Sum64(accountIDs[index]))) {
+			arrival.payment = scan.encodePayment(r.describePaymentIn(&scan.payment, record))
+		}
+		if scan.isWhole {
+			r.feedCache.addArrival(arrivalIndex, arrival, feedCacheSize/r.turn.ShardCount)
+		}
+		if scan.addArrival(arrival); !scan.hasRoom() {
+			return errPageFull
+		}
+	}
+	return nil
 }
 
 func (r *Reader) sendFeedPage(operation *call.Operation, scan *feedScan) {
