@@ -37,7 +37,7 @@ the running totals and not from the rows. It writes its eight partitions to unna
 
 ## Measurements
 
-[The performance page](../docs/performance.md#warehouse-reads) has the CPU times. On a shard of 10 million accounts that is read as two partitions, the pages take 2.1 s of a follower's time, or 14 s at a
+[The performance page](../docs/performance.md#warehouse-reads) has the CPU times. On a shard of 10 million accounts that is read as two partitions, the pages take 2.1 s of a follower's time in the slowest run, or 14 s at a
 budget of 15%. Each hour between the cut-off and the export adds about 110 million postings per shard, which is 22 s, or 145 s at that budget. The audit reads the same postings within the
 background budget, which is 5% on one core. So it ends last, and the 10 minutes hold for an export that starts up to about an hour after its cut-off. These are extrapolations from one machine.
 

@@ -37,7 +37,11 @@ func (s *Replica) ServeCall(from call.Caller, received *wire.Call) {
 func (l *Leader) replyToRead(operation *call.Operation, response *wire.Response) {
 	isOffered := operation.Operation == wire.Operation_GET_POSITION || operation.IsDelegable()
 	if followers := l.group.ListCurrentFollowers(); isOffered && response.Position != nil && len(followers) > 0 {
-		response.Position.CurrentFollower = new(uint32(followers[len(followers)-1]))
+		index := len(followers) - 1
+		if partition := operation.Position.GetFeedPartition().Decode(); partition.Count > l.turn.ShardCount {
+			index -= partition.Index % len(followers) // The partitions of one shard share no work.
+		}
+		response.Position.CurrentFollower = new(uint32(followers[index]))
 	}
 	l.reply(operation, response)
 }
