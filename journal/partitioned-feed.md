@@ -50,3 +50,8 @@ The restore records that start as `unchanged_until`. The existing `after` is too
 later restores count. Their sum, which it had before, cannot tell which those are.
 
 A replayed change of rights regions keeps its original time, which decides between concurrent ones. It is the only change that can follow its final time. Dating it at its replay in the feed would break the consumer's rule for those.
+
+## What failed
+
+No random restore of 30 noticed a rewind that ignored the lost or the summarized period. An isolated region's final time stops where its lost period starts, so the cursor alone gave the right answer.
+The periods matter once the region has healed, or when all regions return to a backup. Two scripted runs now set that up.

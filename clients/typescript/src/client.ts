@@ -257,7 +257,7 @@ export class Client {
 
   /**
    * Yields the pages of the home region's change feed, empty ones included, until an error. To process each change once, store a page's
-   * `nextCursor` atomically with its effects. After a RestoredError, discard all that the feed gave, and follow it from its start.
+   * `nextCursor` atomically with its effects. After a RestoredError, rewind as its `details.rewind` says.
    */
   async *followChanges(request: RequestOf<"listChanges"> = {}, options: CallOptions = {}): AsyncGenerator<api.ListChangesResponse> {
     for (let next: Record<string, unknown> = { ...request }; ; ) {

@@ -56,7 +56,7 @@ export class UnauthorizedError extends EscrowError {}
 
 /**
  * The read refers to something that the restore of a region has lost. If that is a write of the client's own token, the read can be
- * repeated. If it is a feed cursor, the consumer must rebuild from the start of the feed.
+ * repeated. If it is a feed cursor, `details.rewind` has the time to rewind to, and a new cursor.
  */
 export class RestoredError extends EscrowError {}
 

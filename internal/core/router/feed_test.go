@@ -33,7 +33,7 @@ func TestFeedPageOfManyShardsFitsTheDefaultReceiveLimit(t *testing.T) {
 
 func TestFeedPageHasTheOldestPaymentsOfAllShards(t *testing.T) {
 	newResponse := func(times ...*timestamppb.Timestamp) *wire.Response {
-		page := &wire.FeedPage{Positions: []uint64{0}}
+		page := &wire.FeedPage{Positions: []uint64{0}, FinalTimestamp: 4e9}
 		for index, decisionTime := range times {
 			page.Payments = append(page.Payments, wire.Marshal(&pb.Payment{Amount: decisionTime.Seconds*10 + int64(decisionTime.Nanos), Time: decisionTime}))
 			page.Positions = append(page.Positions, uint64(index+1))
@@ -50,4 +50,5 @@ func TestFeedPageHasTheOldestPaymentsOfAllShards(t *testing.T) {
 	}
 	require.Equal(t, []int64{12, 15, 20}, amounts)
 	require.Equal(t, []uint64{1, 0, 2}, page.Positions)
+	require.EqualValues(t, 3e9-1, page.FinalTimestamp, "the next page has a payment of second 3")
 }

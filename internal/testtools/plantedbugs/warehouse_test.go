@@ -16,7 +16,6 @@ func init() {
 		plantedBug{"feed_is_final_beyond_its_position", "", []substitution{
 			{"core/shard/query/feed.go", "page.HasMore, page.FinalTimestamp = true, r.ledger.History.FindFinalTimestamp(index)", "page.HasMore = true"},
 		}},
-		plantedBug{"feed_is_final_beyond_its_merge", "", []substitution{{"core/router/feed.go", "len(remainder) > 0; remainder", "len(remainder) < 0; remainder"}}},
 		plantedBug{"feed_is_final_during_backfill", "partition,catch_up", []substitution{
 			{"core/ledger/history/time_mark.go", "missing.Size > 0 {", "missing.Size > 1<<60 {"},
 		}},
@@ -26,11 +25,13 @@ func init() {
 		plantedBug{"rewind_ignores_final_time", "restore", []substitution{
 			{"node/server/feed.go", "min(position.GetFeedFinal(), ", "min(position.GetFeedFinal()+1e10, "},
 		}},
-		plantedBug{"rewind_ignores_summaries", "restore", []substitution{
+	)
+	linkBugs["TestRewindPrecedesAFinalChangeThatIsSummarized"] = []plantedBug{
+		{"rewind_ignores_summaries", "", []substitution{
 			{"operator/backup/planner.go", "min(period.UnchangedUntil, start.After)", "max(period.UnchangedUntil, start.After)"},
 		}},
-	)
-	linkBugs["TestRestoreFromPeersConservesMoney"] = []plantedBug{
+	}
+	linkBugs["TestRewindPrecedesAFinalChangeThatABackupLacks"] = []plantedBug{
 		{"rewind_ignores_lost_writes", "", []substitution{{"operator/backup/planner.go", "period.UnchangedUntil = period.After", "period.UnchangedUntil = period.Until"}}},
 	}
 	linkBugs["TestRequestsThatOvertakeACredit"] = []plantedBug{
