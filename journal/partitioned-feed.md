@@ -49,7 +49,7 @@ the reader had caught up. The merge lowers it below every change that it leaves 
 The restore records that start as `unchanged_until`. The existing `after` is too late if a period is summarized, since a peer's net change counts as having it. A cursor names the last restore of each region, so only
 later restores count. Their sum, which it had before, cannot tell which those are.
 
-A replayed change of rights regions keeps its original time, which decides between concurrent ones. It is the only change that can follow its final time. Dating it at its replay in the feed would break the consumer's rule for those.
+A replayed closure or change of rights regions keeps its original time, which decides between concurrent ones. These are the only changes that can follow their final time. Dating them at their replay in the feed would break the consumer's rules for them.
 
 ## What failed
 

@@ -12,7 +12,9 @@ import (
 )
 
 // keepsTimeInReplay reports whether a replay of change has its original time, and so may follow a page whose final_time is later.
-func keepsTimeInReplay(change *pb.Payment) bool { return change.GetKind() == pb.PaymentKind_rights_change }
+func keepsTimeInReplay(change *pb.Payment) bool {
+	return change.GetKind() == pb.PaymentKind_rights_change || change.GetKind() == pb.PaymentKind_closure
+}
 
 // CheckFeedPage returns an error unless page may follow a page of partition whose final_time was finalTime.
 func CheckFeedPage(partition Partition, finalTime time.Time, page *pb.ListChangesResponse) error {
