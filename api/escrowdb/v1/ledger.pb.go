@@ -4307,8 +4307,8 @@ type ListChangesResponse struct {
 	HasMore bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// Differs after each restore of any region. Changes that were read at different counts must not be combined, except through a FeedRewind.
 	RestoreCount uint32 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
-	// No later page has a change at or before this time, except the replay of a rights_change, which keeps its original time. It never decreases
-	// from one page to the next.
+	// No later page has a change at or before this time, except the replay of a rights_change or closure, which keeps its original time. It never
+	// decreases from one page to the next.
 	FinalTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=final_time,json=finalTime,proto3" json:"final_time,omitempty"`
 	// That of the request or its cursor. A node of an earlier release ignores the request's, and leaves this empty.
 	Partition     string `protobuf:"bytes,6,opt,name=partition,proto3" json:"partition,omitempty"`
