@@ -162,11 +162,12 @@ func (s *service) finishCall(ctx context.Context, request *wire.Request, respons
 	if response != nil {
 		class = classifyRequest(request, response)
 	}
-	if response == callLimitFailure {
+	switch {
+	case response == callLimitFailure:
 		err = s.getLimitError()
-	} else if class.code == wire.Code_OVERLOADED {
+	case class.code == wire.Code_OVERLOADED:
 		err = addRetryInfo(err, s.queue.getRetryDelay())
-	} else if class.code == wire.Code_RESTORED && request.Operation == wire.Operation_LIST_CHANGES {
+	case class.code == wire.Code_RESTORED && request.Operation == wire.Operation_LIST_CHANGES:
 		err = s.converter.ConvertFeedError(request, response)
 	}
 	s.metrics.observeRequests(class, time.Since(startTime), 1)

@@ -76,7 +76,8 @@ func TestFurtherCutOffEvictsNoScanInProgress(t *testing.T) {
 	for index := range uint64(maxCutOffCount + 1) {
 		f.startAccountPage(index, cutOff+index)
 	}
-	for f.reader.continueReads() {
+	for len(f.reader.reads) > 0 {
+		f.reader.continueReads()
 	}
 	require.Len(t, f.responses, maxCutOffCount+1)
 	require.Equal(t, wire.Code_OVERLOADED, f.responses[0].Code)

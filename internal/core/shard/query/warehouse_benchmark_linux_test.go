@@ -73,7 +73,9 @@ func BenchmarkWarehouseReads(b *testing.B) {
 	var response *wire.Response
 	reader := NewReader(NewEnvironment(context), state, func(_ *call.Operation, reply *wire.Response) { response = reply })
 	readPage := func(serve func(*call.Operation), request *wire.Request) {
-		for serve(&call.Operation{Request: request, Deadline: time.Hour}); reader.continueReads(); {
+		serve(&call.Operation{Request: request, Deadline: time.Hour})
+		for len(reader.reads) > 0 {
+			reader.continueReads()
 		}
 		require.Equal(b, wire.Code_OK, response.Code)
 	}
