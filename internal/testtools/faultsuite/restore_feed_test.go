@@ -18,10 +18,14 @@ func TestFeedCursorsOfAllRegionsFailAfterARestore(t *testing.T) {
 	c, ctx, cursors := startCluster(t, 2), t.Context(), map[string]string{}
 	_, err := c.clients["eu"].CreateAccount(ctx, "eu.shop", "USD", 1)
 	require.NoError(t, err)
+	openingTime := time.Now()
 	for _, region := range []string{"us", "eu"} {
-		page, err := c.clients[region].ListChanges(ctx, new(pb.ListChangesRequest))
-		require.NoError(t, err)
-		cursors[region] = page.GetNextCursor()
+		for page, err := range c.clients[region].FollowChanges(ctx, "") {
+			require.NoError(t, err)
+			if cursors[region] = page.GetNextCursor(); page.GetFinalTime().AsTime().After(openingTime) {
+				break
+			}
+		}
 	}
 	c.destroyDisks(listProcesses("us")...)
 	c.runCommand("restore us --accept-data-loss")
@@ -30,7 +34,7 @@ func TestFeedCursorsOfAllRegionsFailAfterARestore(t *testing.T) {
 		_, err := c.clients[region].ListChanges(ctx, &pb.ListChangesRequest{Cursor: cursor})
 		require.ErrorIs(t, err, client.ErrRestored, region)
 		rewind := client.GetErrorDetails(err).GetRewind()
-		require.WithinDuration(t, time.Now(), rewind.GetTime().AsTime(), time.Hour)
+		require.WithinRange(t, rewind.GetTime().AsTime(), openingTime, time.Now())
 		_, err = c.clients[region].ListChanges(ctx, &pb.ListChangesRequest{Cursor: rewind.GetCursor()})
 		require.NoError(t, err)
 		output, err := exec.CommandContext(ctx, executable, "changes", "--data-dir", c.directory, "--region", region, "--cursor="+cursor).CombinedOutput()
