@@ -16,9 +16,9 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-func startBooksFixture(t *testing.T) apiFixture {
+func startBooksFixture(t *testing.T, modifiers ...func(*scenario)) apiFixture {
 	t.Parallel()
-	f := startAPIFixture(t, "us", "eu")
+	f := startAPIFixture(t, "us", "eu", modifiers...)
 	f.confirmWrites(regionUS, `create_account {id: "us.a" currency: "USD" opening_balance: 1000}`,
 		`create_account {id: "us.b" currency: "USD"}`, `create_account {id: "us.c" currency: "USD"}`)
 	return f
@@ -132,7 +132,8 @@ func TestFeedFromATimeSkipsTheEarlierHistory(t *testing.T) {
 }
 
 func TestRetriesContinueAnAuditAtACutOff(t *testing.T) {
-	f := startBooksFixture(t)
+	// At this share, the scan of the later deposits takes longer than an attempt.
+	f := startBooksFixture(t, func(s *scenario) { s.tuning.BackgroundShare = 0.03 })
 	f.runFor(time.Second)
 	query := &pb.GetAuditRequest{Time: timestamppb.New(epoch.Add(f.now))}
 	f.runFor(convergenceLimit)
@@ -145,12 +146,14 @@ func TestRetriesContinueAnAuditAtACutOff(t *testing.T) {
 
 	converter, timeoutCount := f.regions[regionUS].converter, 0
 	for ; timeoutCount < 100; timeoutCount++ {
+		// An idle node would give the audit a larger share.
+		f.confirmWrites(regionUS, fmt.Sprintf(`deposit {account_id: "us.b" id: "us.attempt-%d" amount: 1}`, timeoutCount))
 		request, response := new(wire.Request), (*wire.Response)(nil)
 		require.NoError(t, converter.ConvertGetAudit(query, request))
 		f.sendRequest(f.drawServer(regionUS), request, 75*time.Millisecond, func(_ checker.Attempt, answer *wire.Response) { response = answer })
 		if f.client.waitForCalls(); response.GetCode() == wire.Code_OK {
 			require.True(t, proto.Equal(expected, converter.RenderAudit(request, response)), "%v", response)
-			require.Positive(t, timeoutCount)
+			require.Greater(t, timeoutCount, 1)
 			return
 		}
 	}
