@@ -148,6 +148,7 @@ func TestRetriesContinueAnAuditAtACutOff(t *testing.T) {
 	for ; timeoutCount < 100; timeoutCount++ {
 		// An idle node would give the audit a larger share.
 		f.confirmWrites(regionUS, fmt.Sprintf(`deposit {account_id: "us.b" id: "us.attempt-%d" amount: 1}`, timeoutCount))
+		f.runFor(150 * time.Millisecond) // A cut covers the deposit by then.
 		request, response := new(wire.Request), (*wire.Response)(nil)
 		require.NoError(t, converter.ConvertGetAudit(query, request))
 		f.sendRequest(f.drawServer(regionUS), request, 75*time.Millisecond, func(_ checker.Attempt, answer *wire.Response) { response = answer })
