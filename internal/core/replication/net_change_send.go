@@ -66,7 +66,9 @@ func (r *Replicator) needsNetChange(peer, origin int) bool {
 		outgoing.netChange.isAbandoned = false
 		return true
 	}
-	if !outgoing.isFlowing && !outgoing.netChange.isAbandoned && limit >= cursor.Offset+r.turn.Tuning.NetChangeThreshold &&
+	// A net change needs a later marker of its origin, which a retiring one may never add. Even an outdated status of peer must not start one.
+	isEnding := r.ledger.History.GetLifecycles()[origin].State.IsStopped()
+	if !isEnding && !outgoing.isFlowing && !outgoing.netChange.isAbandoned && limit >= cursor.Offset+r.turn.Tuning.NetChangeThreshold &&
 		r.sums.isOld(peer, origin, cursor.Offset) && !r.isIdleBacklog(origin, cursor.Offset, limit) {
 		return true
 	}
@@ -77,8 +79,7 @@ func (r *Replicator) needsNetChange(peer, origin int) bool {
 // isIdleBacklog reports whether the records from start to end are only markers, and fit in one window. A net change would
 // not deliver them sooner, and would make the peer refuse reads of its history until the backfill.
 func (r *Replicator) isIdleBacklog(origin int, start, end uint64) bool {
-	// A retiring origin may be switched off before the backfill.
-	return (isShortTail(start, end) || r.turn.Lifecycles[origin].State.IsStopped()) && r.sums.readTimestamp(origin, start) > r.ledger.History.GetLatest(origin)
+	return isShortTail(start, end) && r.sums.readTimestamp(origin, start) > r.ledger.History.GetLatest(origin)
 }
 
 // isShortTail reports whether the records from start to end should follow a staged net change, and not replace it.

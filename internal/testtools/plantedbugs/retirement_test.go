@@ -26,6 +26,9 @@ func init() {
 			{"core/ledger/lookup/followup.go", "if postings.IsInheritedName(sibling.GetRelatedName()) {", "if false {"},
 		}},
 	}
+	linkBugs["TestStoppingRegionCatchesUpWithoutANetChange"] = []plantedBug{
+		{"stopping_region_sends_net_change", "", []substitution{{"core/replication/net_change_send.go", "if !isEnding && ", "if (isEnding || true) && "}}},
+	}
 	linkBugs["TestCommittedRetirementSettlesHoldsAndWaitsForAPartition"] = []plantedBug{
 		{"stopped_region_decides_writes", "", []substitution{
 			{"core/ledger/retirement.go", "l.HasStoppedWrites() || state.IsRetiring()", "state.IsRetiring()"},

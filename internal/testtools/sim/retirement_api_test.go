@@ -25,6 +25,7 @@ func startRetirementFixture(t *testing.T) retirementFixture {
 		for _, name := range []string{"us", "eu"} {
 			s.topology.Links = append(s.topology.Links, topology.Link{Between: []string{name, "sa"}, RoundTripMillis: 120})
 		}
+		s.tuning.NetChangeThreshold, s.tuning.NetChangeAge = 64, time.Nanosecond
 		useOneShard(s)
 	})}
 	f.checker, f.client.firstAccountID = checker.New(checker.Options{Regions: f.scenario.topology.Regions}), "sa.a"
@@ -185,6 +186,31 @@ func TestRestoredRegionGetsItsLostHoldsBackWhileItDrains(t *testing.T) {
 	f.confirmWrite(`capture_hold {account_id: "us.a" hold_id: "us.h" id: "us.c" amount: 20}`)
 	retirementFixture{f.apiFixture}.startRetirement(regionUS, regionEU).waitUntilFinished()
 	f.confirmWrites(regionEU, `withdraw {account_id: "us.a" id: "eu.all" amount: 8980 local_only: true}`)
+}
+
+// The final cut could precede the marker that a net change needs.
+func TestStoppingRegionCatchesUpWithoutANetChange(t *testing.T) {
+	f := startRetirementFixture(t)
+	f.confirmWrites(regionSA, `create_hold {account_id: "sa.a" id: "sa.hold" to: "sa.b" amount: 50}`)
+	o := f.startRetirement(regionSA, regionEU)
+	o.commitTime = f.now
+	f.runFor(2 * time.Second)
+	countNetChanges := func() (count uint64) {
+		for _, target := range f.regions[regionSA].servers {
+			count += target.process.host.GetCounters()["nets_sent"]
+		}
+		return count
+	}
+	isolation, expected := &regionLoss{restoreWorkload: restoreWorkload{s: f.simulation, region: regionSA}}, countNetChanges()
+	isolation.changeIsolation(1)
+	for index := range 10 {
+		f.confirmWrites(regionSA, fmt.Sprintf(`deposit {account_id: "sa.b" id: "sa.%d" amount: 1}`, index))
+	}
+	f.runFor(5 * time.Second)
+	isolation.changeIsolation(-1)
+	f.runFor(2 * time.Second)
+	f.requireBalance(regionUS, "sa.b", 10)
+	require.Equal(t, expected, countNetChanges())
 }
 
 func TestTwoRegionDurabilityNeedsTwoRemainingRegions(t *testing.T) {

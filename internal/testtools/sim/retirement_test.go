@@ -163,13 +163,61 @@ func TestRegionIsRetiredAfterASplit(t *testing.T) {
 		split.prepareSplit()
 		r.finishSplit(split)
 		r.runFor(time.Second) // The foreign rows become stubs.
-		r.client.isLoading, r.client.feedReaders, r.options.RetiresRegion = false, nil, true
+		r.client.isLoading = false
 		r.client.waitForCalls()
 		r.resolveOutcomes() // Some may need two regions.
-		r.operator.retirement = newRetirementOperator(r.simulation)
-		r.operator.retirement.startRetirement()
-		r.operator.retirement.waitUntilFinished()
+		r.startRetirementWithoutLoad(0, 1).waitUntilFinished()
 		r.requireConsistency()
 		r.operator.retirement.verifyRetirement()
+	})
+}
+
+// startRetirementWithoutLoad retires a region of a run that has drawn no retirement.
+func (r restoreRun) startRetirementWithoutLoad(region, successor int) *retirementOperator {
+	r.client.isLoading, r.options.RetiresRegion = false, true
+	r.client.waitForCalls()
+	o := newRetirementOperator(r.simulation)
+	r.operator.retirement, o.region, o.successor = o, region, successor
+	o.startRetirement()
+	return o
+}
+
+func TestAddedRegionSucceedsAnotherOnlyWithItsWholeHistory(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	runAdditionSeeds(t, func(r restoreRun, addition *additionOperator) {
+		f, name := retirementFixture{apiFixture{r.simulation, r.t}}, r.cluster.Regions[0].Name
+		writes := []string{
+			fmt.Sprintf(`create_account {id: "%s.early" currency: "USD"}`, name), fmt.Sprintf(`deposit {account_id: "%s.early" id: "%[1]s.1" amount: 5}`, name),
+		}
+		f.confirmWrites(0, writes...)
+		addition.withholdsBackfill = true
+		addition.startAddition()
+		addition.waitForState(config.RegionOpen)
+		o := r.startRetirementWithoutLoad(0, addition.region)
+		o.commitTime = r.now
+		r.runFor(8 * time.Second)
+		require.Equal(r.t, config.RegionStopping, o.getState())
+		addition.withholdsBackfill = false
+		o.waitUntilFinished()
+		f.confirmWrites(addition.region, writes...)
+		f.requireBalance(addition.region, name+".early", 5)
+		r.requireConsistency()
+		o.verifyRetirement()
+	})
+}
+
+func TestRegionIsAddedAfterARetirement(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	runAdditionSeeds(t, func(r restoreRun, addition *additionOperator) {
+		r.client.isLoading = false
+		r.client.waitForCalls()
+		o := r.startRetirementWithoutLoad(0, 1)
+		o.waitUntilFinished()
+		addition.startAddition()
+		addition.waitUntilFinished()
+		r.requireConsistency()
+		o.verifyRetirement()
 	})
 }
