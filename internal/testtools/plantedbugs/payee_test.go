@@ -6,7 +6,7 @@ func init() {
 			{"core/shard/payeetable/lookup.go", "postings.AccountKey(answer.Keys[index])", "postings.AccountKey(answer.Keys[0])"},
 		}},
 		plantedBug{"delegate_denies_payee", "loss", []substitution{
-			{"core/shard/payee.go", "				slices.Sort(missing)\n", "				if len(missing) > 0 {\n					operation.ResolvedPayees, missing = nil, nil\n				}\n"},
+			{"core/shard/payee.go", "				slices.Sort(missing)\n", "				if len(missing) > 0 && !needsDecider(operation) {\n					operation.ResolvedPayees, missing = nil, nil\n				}\n"},
 		}},
 	)
 	scenarioBugs = append(scenarioBugs,
