@@ -16,8 +16,10 @@ const PrefetchBatchSize = 32
 func (t *Table) PrefetchAccounts(records []postings.Record) {
 	var touched uint64
 	for index := range records {
-		if key := records[index].Account; t.HasAccount(key) {
-			touched |= t.GetRow(key)[0]
+		if key := records[index].Account; t.HasAccount(key) && t.stubCount == 0 {
+			touched |= t.getDenseRow(key)[0]
+		} else if t.HasAccount(key) {
+			touched |= t.getSparseRow(key)[0]
 		}
 	}
 	runtime.KeepAlive(touched)
@@ -74,8 +76,10 @@ func (p *Prefetcher) Load() {
 		lookup.key, lookup.found = lookup.table.keys.find(lookup.hash, func(postings.AccountKey) bool { return true })
 	}
 	for _, lookup := range lookups {
-		if lookup.found {
-			touched |= lookup.table.GetRow(lookup.key)[0]
+		if lookup.found && lookup.table.stubCount == 0 {
+			touched |= lookup.table.getDenseRow(lookup.key)[0]
+		} else if lookup.found {
+			touched |= lookup.table.getSparseRow(lookup.key)[0]
 		}
 	}
 	for _, lookup := range lookups {

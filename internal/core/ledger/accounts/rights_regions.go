@@ -25,7 +25,7 @@ func (t *Table) setOpeningRegions(key postings.AccountKey, regions postings.Regi
 }
 
 func (t *Table) getOpeningRegions(key postings.AccountKey) []byte {
-	stored := t.getStoredID(key)[1+len(t.getID(key)):]
+	stored := t.getStoredID(key, t.GetRow(key))[1+len(t.getID(key)):]
 	return stored[1 : 1+stored[0]]
 }
 

@@ -100,6 +100,9 @@ func (t *Table) getSparseRow(key postings.AccountKey) Row {
 // SetNewest sets the newest posting and the length of the chain of an account, whose row is account.
 func (t *Table) SetNewest(key postings.AccountKey, account Row, newest postings.Link, postingCount uint64) {
 	account.setNewest(newest, postingCount)
+	if t.stubCount == 0 {
+		return
+	}
 	if stored := t.findStub(key); stored != nil {
 		*stored = stub(account)
 	}
@@ -166,7 +169,7 @@ func (t *Table) compactChunk(first postings.AccountKey) {
 		}
 		rows = append(rows, account...)
 		rows[len(rows)-t.rowWords+2] = account[2]&^idPositionMask | uint64(len(ids))
-		ids = append(ids, t.getStoredID(key)[:size]...)
+		ids = append(ids, t.getStoredID(key, account)[:size]...)
 	}
 	if addedCount == 0 {
 		return

@@ -155,21 +155,31 @@ func (t *Table) GetRow(key postings.AccountKey) Row {
 	if t.stubCount > 0 {
 		return t.getSparseRow(key)
 	}
+	return t.getDenseRow(key)
+}
+
+// getDenseRow is GetRow in a table without stubs. Unlike that, it is inlined.
+func (t *Table) getDenseRow(key postings.AccountKey) Row {
 	start := key.GetCounter() % RowsPerChunk * t.rowWords
 	return t.rowChunks[key.GetOwner()][key.GetCounter()/RowsPerChunk][start : start+t.rowWords]
 }
 
-// getStoredID returns the bytes of the account's chunk of IDs, from the length of its own on.
-func (t *Table) getStoredID(key postings.AccountKey) []byte {
-	return t.idChunks[key.GetOwner()][key.GetCounter()/RowsPerChunk][t.GetRow(key)[2]&idPositionMask:]
+// getStoredID returns the bytes of the account's chunk of IDs, from the length of its own on. account is its row.
+func (t *Table) getStoredID(key postings.AccountKey, account Row) []byte {
+	return t.idChunks[key.GetOwner()][key.GetCounter()/RowsPerChunk][account[2]&idPositionMask:]
 }
 
 // getID returns nil for a stub.
 func (t *Table) getID(key postings.AccountKey) []byte {
-	if t.findStub(key) != nil {
+	var stored []byte
+	switch {
+	case t.stubCount == 0:
+		stored = t.getStoredID(key, t.getDenseRow(key))
+	case t.findStub(key) == nil:
+		stored = t.getStoredID(key, t.getSparseRow(key))
+	default:
 		return nil
 	}
-	stored := t.getStoredID(key)
 	return stored[1 : 1+int(stored[0])]
 }
 
