@@ -24,4 +24,5 @@ so a restart never loads their rows.
 ## What failed
 
 - The check of the index looked up sampled postings by their account's ID, which a stub lacks. It reported damage, and the replica rebuilt its index without end, in 26 or more of the first 29 seeds with `--split-shards`. It now skips foreign postings.
+- With a test for stubs, `GetRow` was no longer inlined, and `BenchmarkApplyTransfers` took a median of 1,020 ns instead of 925 in eight alternating runs on a loaded machine. The prefetches and the comparison of IDs now test for stubs themselves: 855 ns, which is within the noise.
 - Found by reading: a late posting could add a subtotal with the balance of a foreign account, which already differed between replicas. It now has no balance.

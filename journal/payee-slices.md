@@ -1,0 +1,90 @@
+# Payees of 400 million accounts
+
+## Problem
+
+[The payee table](payee-table.md) ended at 2^26 entries and a sixth of the memory, which is 42 million accounts on a machine of 4 GiB. 400 million take 7 GB. A leader asked the payee's leader for the rest.
+A packet costs a one-core machine [110 µs](stalls.md), so that saturates the leaders: in the simulator, 0.26 of the payments were on time.
+
+The misses are too sparse to batch by shard. At 90,000 payments/s on 32 shards, a round has about 14 payments, for 31 other shards.
+
+**A cache does not remove them.** `peak` pays a uniformly drawn consumer in 15% of its payments, and one of 4 million merchants in 75%, by Zipf's law. After n purchases, a leader's own cache misses about
+(ln(63 million / n) - 0.58) / 15.8 of those. So 42% of all payments miss after a minute, 31% after ten, and 15% in the end. These shares are computed.
+
+## Options
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Fingerprints only, and credits by ID | 1.6 GB for 32 bits | Not built. One in 2^32 transfers to a missing account would be confirmed, and an entry with the key needs over 10 bytes. |
+| The whole table on disk | 7 GB on every node, and a read per miss on the leader's core | Not built. It needs no other machine, but the copying grows with accounts times nodes, and a restarted or new node needs all of it. |
+| The client carries the key | None for a repeated payee | Not built. It changes every interface, and leaves the first payment to each payee, which is nearly every miss. |
+| Lookups in the hub's pulse | No packet | Not built. A pulse takes 24 ms with 32 shards, and a lookup needs two. |
+| The gateway asks a follower | 2 packets per miss on the gateway | Not built. Gateways are [at their limit](stalls.md) too, and SDK clients may have none. |
+| The leader asks other nodes | | Measured below |
+| **A follower asks for the leader, and every node has a slice of the accounts** | | Chosen |
+
+Slices give the batching that shards cannot. With four, a leader finds a quarter of its payees, and its delegate another quarter. The rest take at most two queries per round, whatever their number.
+
+## Measurements
+
+All in the simulator, whose packets cost 150 to 210 µs, so its machines saturate earlier than real ones. The accounts and the memory are a thousandth of the target's. The cache then holds every merchant, so "cold" is `retail` with
+the weights of purchases and peer transfers both set to 45, for 45% of misses. "Warm" is `retail`, and "uniform" pays only consumers.
+
+```sh
+escrowsim --workload cold.yaml --faults= --single-core --charge-cpu --accounts 400000 --duration 2500ms --warm-up 1500ms --skip-verification \
+  --regions 1 --shards 32 --nodes 99 --rate 90000 --route-to-leaders --clients 4 --node-memory 4900000
+```
+
+One run each, of seed 1. The commit "Experiment: slices of the payee table, with each way to look up the rest" has the variants. Messages are those of the median node per second.
+
+| Four slices, unless stated | Cold: on time | Local p50, ms | Leader's messages | Follower's | Uniform: on time |
+| --- | --- | --- | --- | --- | --- |
+| Memory for all accounts | 1.000 | 12.6 | 1,160 | 550 | 1.000 |
+| The leader asks the payee's leader | 0.256 | 54 | 3,360 | 310 | 0.083 |
+| The leader asks the holders | 0.598 | 24 | 1,730 | 860 | |
+| A delegate asks the followers of the payee's shard | 0.962 | 16.8 | 1,400 | 2,020 | 0.807 |
+| A delegate asks the holders, and gets the query at once | 0.931 | 16.8 | 1,420 | 1,430 | |
+| **The same, with the next Raft message** | 0.983 | 16.5 | 1,410 | 1,250 | 0.957 |
+| That, without a saturated delegate's wait of 12 ms | 0.986 | 16.4 | 1,390 | 1,580 | 0.822 |
+| Eight slices, with and without that wait | 0.748; 0.425 | 20; 37 | 1,390; 1,680 | 2,190; 3,050 | |
+
+The final code, with 48 shards on 147 nodes and `--node-memory 4300000`. Cells list seeds.
+
+| Load | On time | With memory for all accounts |
+| --- | --- | --- |
+| Warm, 90,000/s | 0.989 | |
+| Cold, 90,000/s | 0.974, 0.971, 0.976 | 0.997 |
+| Cold, 180,000/s | 0.981 | 0.997 |
+| Uniform, 90,000/s | 0.942, 0.944, 0.954 | |
+| Cold, 32 shards, eight slices | 0.814 | 1.000 |
+| Cold, 32 shards, 45,000/s, `--slow-share 0.25`, after 7 s | 0.921 | 0.966 |
+
+### The memory
+
+Eight slices overload the followers, so the table may now take half of the memory, and 70% together with the node's own accounts. On 4 GiB, 400 million accounts then need four slices with 48 shards, and eight with 32.
+
+A program fed one table and one shard of 48 the accounts of such an import, with the node's settings of the garbage collector. The table halved its slice at 116 and 226 million accounts, and ended with 100 million entries in 1.76 GB.
+The process had at most 2.8 GiB resident. Its 212 million inserts took 92 s on a loaded machine, which an import adds to every node.
+
+On real processes, 24 nodes on four shared cores had 8 shards, 3 million accounts and memory for a quarter of them. Two runs of `peak` at 3,000/s delegated 36% and 30% of the payments, asked no payee's leader, and had no violation.
+
+### The generator
+
+`bench` recorded every opening, which is 19 GB for 400 million, and `--reuse-accounts` read every balance. The schedule of an open loop is known in advance, so each part now computes the accounts that it names, and
+records only those and the million whose balances are compared. For 120 s at 90,000/s they are 14 million, and finding them took 17 s. A program that built and checked such a record, with the arrays of the verification, had at most 10.6 GiB resident.
+
+`import --check` of 20 million rows fell from 1.13 to 0.57 GB, in the same time, once its fingerprints were in 4,096 lists.
+
+## What failed
+
+- **Wrong guess: the next node in the list is a good replacement for a late holder.** It got all that one's queries, and was overloaded in turn: 0.761 on time with uniform payees on 48 shards. A random one gave 0.920, and also leaving a holder
+  that reports saturation 0.942. With 32 shards, that last step changed 0.953 to 0.944.
+- **Repeating a late lookup at a follower of its shard, and then at its leader,** added unbatched packets to an overload. A lookup is now repeated once, at another holder, and the leader waits 100 ms.
+- Leaving a delegate that stalls gained only 0.01 to 0.02 in the first second of `--slow-share 0.25`, which had 0.79 to 0.85 against 0.90 with all accounts.
+
+## What stands in the way
+
+- A miss costs a round, about 5 of the 30 ms, and exposes the payment to two more machines. With slow machines that costs 4.5 points.
+- Each leader learns the merchants alone. Sharing them in the region would lower the misses after one minute from 42% to between 25% and 30%, by the formula above, and gains nothing in the end. It was not built.
+- A holder that is still filling its slice, or halving it during an import, leaves its lookups to the followers of the payees' shards.
+- A node without its stored table fetches 100 million entries, which takes 7 minutes at the [measured](payee-table.md#the-fill) 250,000 per second.
+- Nothing was measured on separate machines, or with 400 million accounts in a cluster.
