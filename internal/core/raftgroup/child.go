@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -40,10 +41,12 @@ func (g *Group) countChildLearners(ids []uint64) (count int) {
 func (g *Group) CountCurrentChildren() int { return g.membership.currentChildCount }
 
 // ListChildVoters returns the Raft IDs with which the child's group can start. A node without a learner gets one that no replica has, which
-// the child's leader replaces.
+// the child's leader replaces. The cluster's first node is omitted instead while its incarnation is unknown, since its ID would be raft.None.
 func (g *Group) ListChildVoters() (ids []uint64) {
 	for _, node := range g.ChildNodes {
-		ids = append(ids, max(g.findMemberID(node), g.getCurrentID(node)))
+		if id := max(g.findMemberID(node), g.getCurrentID(node)); id != raft.None {
+			ids = append(ids, id)
+		}
 	}
 	return ids
 }

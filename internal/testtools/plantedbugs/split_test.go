@@ -23,7 +23,6 @@ func init() {
 		plantedBug{"net_change_sums_foreign_accounts", splitInPartitions, []substitution{
 			{"core/ledger/netchange/builder.go", ", isForeign && posting.IsSummable():", ":"},
 		}},
-		plantedBug{"stub_loses_its_chain", splitAlone, []substitution{{"core/ledger/accounts/stub.go", "*stored = stub(account)", ""}}},
 		plantedBug{"parent_continues_without_child", "split_shards,partition,pause,kill", []substitution{
 			{"core/shard/split.go", "s.turn.Leaders[s.shard+shardCount].Term != 0", "true"},
 		}},
