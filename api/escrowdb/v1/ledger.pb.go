@@ -8142,15 +8142,13 @@ type ResultBatch struct {
 	PrefersGateways bool `protobuf:"varint,4,opt,name=prefers_gateways,json=prefersGateways,proto3" json:"prefers_gateways,omitempty"`
 	// The node is a gateway that drains, or knows no leader. New operations should go to another node.
 	NotServing bool `protobuf:"varint,5,opt,name=not_serving,json=notServing,proto3" json:"not_serving,omitempty"`
-	// How busy the node's CPU is, from 0 to 100, raised while its machine stalls, and how many Execute streams it has.
+	// How busy the node's CPU is, from 0 to 100, and how many Execute streams it has.
 	LoadPercent uint32 `protobuf:"varint,6,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
 	StreamCount uint32 `protobuf:"varint,7,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
 	// Changes when GetStatus may list other nodes or revoked certificates.
 	SettingsDigest uint32 `protobuf:"fixed32,8,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"`
 	// Changes within a stream when the node learns of a new shard leader. A client that routes to leaders then calls GetStatus on it.
 	LeaderVersion uint32 `protobuf:"varint,9,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
-	// The share of the last 2 s that the node's machine has lost in repeated stalls, from 0 to 100.
-	StallPercent  uint32 `protobuf:"varint,10,opt,name=stall_percent,json=stallPercent,proto3" json:"stall_percent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8237,13 +8235,6 @@ func (x *ResultBatch) GetSettingsDigest() uint32 {
 func (x *ResultBatch) GetLeaderVersion() uint32 {
 	if x != nil {
 		return x.LeaderVersion
-	}
-	return 0
-}
-
-func (x *ResultBatch) GetStallPercent() uint32 {
-	if x != nil {
-		return x.StallPercent
 	}
 	return 0
 }
@@ -9074,7 +9065,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"barrier_us\x18\x06 \x01(\rR\tbarrierUs\x12\x19\n" +
 	"\breply_us\x18\a \x01(\rR\areplyUs\x12\x1b\n" +
-	"\tclient_us\x18\b \x01(\rR\bclientUs\"\xff\x02\n" +
+	"\tclient_us\x18\b \x01(\rR\bclientUs\"\xef\x02\n" +
 	"\vResultBatch\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.escrowdb.v1.ResultR\aresults\x12*\n" +
 	"\x11batch_interval_us\x18\x02 \x01(\rR\x0fbatchIntervalUs\x12)\n" +
@@ -9084,9 +9075,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\fload_percent\x18\x06 \x01(\rR\vloadPercent\x12!\n" +
 	"\fstream_count\x18\a \x01(\rR\vstreamCount\x12'\n" +
 	"\x0fsettings_digest\x18\b \x01(\aR\x0esettingsDigest\x12%\n" +
-	"\x0eleader_version\x18\t \x01(\rR\rleaderVersion\x12#\n" +
-	"\rstall_percent\x18\n" +
-	" \x01(\rR\fstallPercentJ\x04\b\x03\x10\x04R\bredirect*<\n" +
+	"\x0eleader_version\x18\t \x01(\rR\rleaderVersionJ\x04\b\x03\x10\x04J\x04\b\n" +
+	"\x10\vR\bredirectR\rstall_percent*<\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12status_unspecified\x10\x00\x12\r\n" +
 	"\tconfirmed\x10\x01\x12\v\n" +

@@ -7248,11 +7248,6 @@ func (m *ResultBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.StallPercent != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallPercent))
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.LeaderVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderVersion))
 		i--
@@ -10369,9 +10364,6 @@ func (m *ResultBatch) SizeVT() (n int) {
 	}
 	if m.LeaderVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderVersion))
-	}
-	if m.StallPercent != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StallPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -30785,25 +30777,6 @@ func (m *ResultBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaderVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StallPercent", wireType)
-			}
-			m.StallPercent = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StallPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -52144,25 +52117,6 @@ func (m *ResultBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaderVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StallPercent", wireType)
-			}
-			m.StallPercent = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StallPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

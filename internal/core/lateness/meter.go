@@ -136,11 +136,6 @@ func (m *Meter) IsOverloaded() bool { return m.isOverloaded }
 // GetStallShare returns the share of the time that the node has lost to its machine.
 func (m *Meter) GetStallShare() float64 { return m.mean.stall }
 
-// GetRecentStallShare is GetStallShare for the recent periods, which follow a change three times as fast.
-func (m *Meter) GetRecentStallShare() float64 {
-	return computeMean(m.window[windowPeriodCount-recentPeriodCount:]).stall
-}
-
 // IsStalling reports whether the node is slow, and its stalls continue.
 func (m *Meter) IsStalling() bool {
 	stalledCount, _ := m.summarizeStalledPeriods()

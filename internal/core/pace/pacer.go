@@ -30,14 +30,6 @@ const (
 	// A stream is busy if it sends busyBatchCount batches in one period, which timing.MaxBatchInterval still allows.
 	period         = 200 * time.Millisecond
 	busyBatchCount = 6
-	// With stallWeight, a gateway that loses a tenth of its time gets half the clients of a healthy one at peak. With maxStallLoad, a
-	// slow gateway still gets clients before the others are saturated. Its utilization includes the stolen time already.
-	stallWeight, maxStallLoad = 3, 0.25
-	// From quotaUtilization, a node's own work may exhaust its machine's CPU quota. It does not call itself slow for the stalls of the
-	// next quotaPeriodCount periods, or its clients would overload one gateway after another.
-	quotaUtilization, quotaPeriodCount = 0.75, 10
-	// maxQuotaStallShare is more than a quota takes.
-	maxQuotaStallShare = 0.22
 	// maxDirectStreamCount is the number of equally busy streams that a loaded leader serves itself.
 	maxDirectStreamCount = 8
 )
@@ -48,8 +40,6 @@ type NodeState struct {
 	RoundInterval time.Duration
 	// Utilization is the busy fraction of the CPU in the last period.
 	Utilization float64
-	// StallShare is the fraction of its time that the node's machine keeps losing in stalls, or 0.
-	StallShare float64
 	// IsLeader means that the node leads a shard.
 	IsLeader, IsGateway bool
 	// SettingsDigest changes with the region's nodes and the revoked certificates.
@@ -68,28 +58,12 @@ type Advice struct {
 	IsNotServing bool
 	// PrefersGateways means that the node is a loaded leader, and that the stream has a small share of its clients' operations.
 	PrefersGateways bool
-	// mayCauseStalls means that the node was recently above quotaUtilization.
-	mayCauseStalls bool
-}
-
-// GetLoadPercent returns the number by which clients compare gateways. A stall makes every payment in it late, so it counts for more
-// than the same time of work.
-func (a *Advice) GetLoadPercent() uint32 {
-	return uint32(100 * min(a.Utilization+min(stallWeight*a.StallShare, maxStallLoad), 1))
-}
-
-// GetStallPercent returns the number by which clients recognize a slow gateway.
-func (a *Advice) GetStallPercent() uint32 {
-	if a.mayCauseStalls && a.StallShare < maxQuotaStallShare {
-		return 0
-	}
-	return uint32(100 * a.StallShare)
 }
 
 // Pacer advises the clients of a node's Execute streams. It is safe for concurrent use, and asks for nothing until SetNodeState.
 //
 // The interval follows the node's utilization, so clients wait only while that saves CPU time which the node lacks. The control is
-// proportional: a loaded node stays more utilized than its peers, by which clients choose among gateways.
+// proportional: a loaded gateway stays more utilized than its peers, which lowers its weight in the routes.
 type Pacer struct {
 	// Routes advises all clients, also those without a stream.
 	Routes balancing.Advisor
@@ -104,8 +78,6 @@ type Pacer struct {
 	// measured with about measuredStreamCount busy streams. More streams would overload the node before a sample shows it, so
 	// they reset the relief.
 	relief, measuredStreamCount float64
-	// quotaCountdown is the number of periods for which Advice.mayCauseStalls still holds.
-	quotaCountdown int
 }
 
 // Stream is a Pacer's state for one stream.
@@ -133,9 +105,7 @@ func (p *Pacer) SetNodeState(state NodeState) {
 	defer p.mutex.Unlock()
 	p.relief = min(p.relief+reliefStep, 1-getPressure(state.Utilization, relaxedUtilization, loadedUtilization))
 	state.Utilization = p.state.Utilization + smoothingFactor*(min(state.Utilization, 1)-p.state.Utilization)
-	if p.state, p.quotaCountdown = state, max(0, p.quotaCountdown-1); state.Utilization-state.StallShare >= quotaUtilization {
-		p.quotaCountdown = quotaPeriodCount
-	}
+	p.state = state
 	p.measuredStreamCount = max(float64(p.busyStreams.previous), (1-reliefStep)*p.measuredStreamCount)
 }
 
@@ -169,7 +139,7 @@ func (p *Pacer) ObserveBatch(stream *Stream, operationCount int, now time.Durati
 	isMinor := maxDirectStreamCount*(stream.operations.current+stream.operations.previous) < p.operations.current+p.operations.previous
 	return Advice{
 		NodeState: p.state, BatchInterval: p.getBatchInterval(), StreamCount: p.streamCount, IsNotServing: p.isNotServing,
-		PrefersGateways: p.state.IsLeader && p.state.Utilization > relaxedUtilization && operationCount > 0 && isMinor, mayCauseStalls: p.quotaCountdown > 0,
+		PrefersGateways: p.state.IsLeader && p.state.Utilization > relaxedUtilization && operationCount > 0 && isMinor,
 	}
 }
 

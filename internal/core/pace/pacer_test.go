@@ -68,14 +68,6 @@ func TestNewStreamsGetTheLoadedIntervalUntilTheLoadIsMeasured(t *testing.T) {
 	require.Equal(t, timing.MaxBatchInterval, advice.BatchInterval)
 }
 
-func TestStallsRaiseTheLoadButNotTheInterval(t *testing.T) {
-	advice := sendBatches(new(Pacer), NodeState{IsGateway: true, Utilization: 0.2, StallShare: 0.2}, 1)[0]
-	require.InDelta(t, 45, advice.GetLoadPercent(), 1, "at maxStallLoad")
-	advice.StallShare = 0.05
-	require.InDelta(t, 35, advice.GetLoadPercent(), 1)
-	require.Zero(t, advice.BatchInterval)
-}
-
 func TestNodeWithoutARoundIntervalAsksForNothing(t *testing.T) {
 	require.Equal(t, make([]Advice, 20), sendBatches(new(Pacer), NodeState{}, slices.Repeat([]int{1}, 20)...))
 }

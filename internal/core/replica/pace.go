@@ -30,9 +30,6 @@ func (h *Host) updatePace() {
 	if h.options.Pacer == nil {
 		return
 	}
-	if h.groupNode.meter.IsStalling() {
-		state.StallShare = h.groupNode.meter.GetRecentStallShare()
-	}
 	h.options.Pacer.SetNodeState(state)
 	h.options.Pacer.Routes.SetWeights(h.Cluster.Regions[h.Region].Nodes, h.withdrawal.weights, h.ShardCount)
 }

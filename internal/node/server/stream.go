@@ -259,8 +259,7 @@ func (e *executeStream) sendResults() error {
 
 func (e *executeStream) sendMessage(message *pb.ResultBatch, advice *pace.Advice) error {
 	message.BatchIntervalUs, message.PrefersGateways, message.NotServing = uint32(advice.BatchInterval.Microseconds()), advice.PrefersGateways, advice.IsNotServing
-	message.LoadPercent, message.StreamCount, message.SettingsDigest = advice.GetLoadPercent(), uint32(advice.StreamCount), advice.SettingsDigest
-	message.StallPercent = advice.GetStallPercent()
+	message.LoadPercent, message.StreamCount, message.SettingsDigest = uint32(100*advice.Utilization), uint32(advice.StreamCount), advice.SettingsDigest
 	if tracker, isTracker := e.service.backend.(LeaderTracker); isTracker {
 		message.LeaderVersion = tracker.GetLeaderVersion()
 	}
