@@ -24,6 +24,11 @@ func init() {
 			{"core/ledger/freeze.go", "result = Result{Outcome: HistoryMissing}", ""},
 		}},
 	}
+	linkBugs["TestRegionIsAddedAfterARetirement"] = []plantedBug{
+		{"added_region_waits_for_retired_history", "", []substitution{
+			{"core/ledger/history/lifecycle.go", "!s.LacksSeededHistory(region) ||", "true ||"},
+		}},
+	}
 	linkBugs["TestAddedRegionOpensOnlyOnceEveryMemberHasAcknowledgedIt"] = []plantedBug{
 		{"open_without_every_member", "", []substitution{
 			{"core/shard/addition.go", `cause != "" {`, `cause != "" && state != config.RegionMember {`},

@@ -215,7 +215,11 @@ func TestRegionIsAddedAfterARetirement(t *testing.T) {
 		r.client.waitForCalls()
 		o := r.startRetirementWithoutLoad(0, 1)
 		o.waitUntilFinished()
+		addition.withholdsBackfill = true
 		addition.startAddition()
+		addition.waitForState(config.RegionOpen)
+		r.runFor(time.Second)
+		apiFixture{simulation: r.simulation, t: r.t}.confirmWrites(addition.region, `create_account {id: "`+addition.settings.Name+`.first" currency: "USD"}`)
 		addition.waitUntilFinished()
 		r.requireConsistency()
 		o.verifyRetirement()

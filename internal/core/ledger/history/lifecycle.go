@@ -41,7 +41,9 @@ func (s *Store) MergeLifecycles(encoded []*wire.RegionLifecycle) error {
 // LacksRetiredHistory reports whether a posting of a region that lifecycles has as retired may be unknown here, as it can be after a restore.
 func (s *Store) LacksRetiredHistory(lifecycles *config.Lifecycles) bool {
 	for region := range s.origins {
-		if final := lifecycles[region].FinalTimestamp; final != 0 && s.GetHistoryFloor(region) < final {
+		// An added region is no successor while it lacks the history before its seed, so it needs only the accounts.
+		if final := lifecycles[region].FinalTimestamp; final != 0 && s.GetHistoryFloor(region) < final &&
+			(!s.LacksSeededHistory(region) || s.cut.Vector[region] < final) {
 			return true
 		}
 	}
