@@ -149,7 +149,7 @@ func (r restoreRun) requireConsistency() {
 	for _, feed := range r.client.feedReaders {
 		feed.checkRewind(feed.region)
 		if part := feed.books.part; part != nil {
-			part.checkRewind(r.random.IntN(len(r.regions)))
+			part.checkRewind(r.drawMemberRegion())
 		}
 	}
 }

@@ -176,6 +176,11 @@ func TestRegionIsRetiredAfterASplit(t *testing.T) {
 func (r restoreRun) startRetirementWithoutLoad(region, successor int) *retirementOperator {
 	r.client.isLoading, r.options.RetiresRegion = false, true
 	r.client.waitForCalls()
+	for _, feed := range r.client.feedReaders {
+		if feed.region == region {
+			feed.checkRewind(region + 1)
+		}
+	}
 	o := newRetirementOperator(r.simulation)
 	r.operator.retirement, o.region, o.successor = o, region, successor
 	o.startRetirement()
