@@ -31,6 +31,7 @@ type callOptions struct {
 	metadata  map[string]string
 
 	keepOpen, allowExcess, allowMissing bool
+	matchAnyRegion                      bool
 	holdTimeout                         *durationpb.Duration
 
 	allowPendingCredits bool
@@ -54,6 +55,13 @@ func WithID(id string) CallOption { return func(o *callOptions) { o.id, o.hasID 
 
 // WithLocalOnly refuses a debit at once, with rights_unavailable, instead of waiting for another region.
 func WithLocalOnly() CallOption { return func(o *callOptions) { o.localOnly = true } }
+
+// WithMatchAnyRegion makes the name in a payment's ID its idempotency key under every prefix, for a message that a payment scheme may
+// repeat to another region. A repeat that the region has seen gets the first outcome, and the response has that write's ID. An adjustment,
+// capture, void or refund finds its hold or payment under any prefix, and so does [Client.GetPayment].
+//
+// Two that cross both take effect, and the change feed then lists the later as a duplicate. Other writes fail with [ErrInvalid].
+func WithMatchAnyRegion() CallOption { return func(o *callOptions) { o.matchAnyRegion = true } }
 
 // WithFrozen freezes an account atomically with its opening.
 func WithFrozen() CallOption { return func(o *callOptions) { o.frozen = true } }
@@ -151,8 +159,9 @@ func (c *Client) GetAccount(ctx context.Context, id string, options ...CallOptio
 // It is a read, so its error is nil for a refused payment too: check the status.
 // [ErrNotFound] does not rule out that an attempt still in flight takes effect later; only repeating the write does.
 func (c *Client) GetPayment(ctx context.Context, accountID, paymentID string, options ...CallOption) (*pb.Payment, error) {
-	request := &pb.GetPaymentRequest{AccountId: accountID, PaymentId: paymentID}
-	result, err := c.executeOperation(ctx, collectOptions(options), &pb.Operation{
+	collected := collectOptions(options)
+	request := &pb.GetPaymentRequest{AccountId: accountID, PaymentId: paymentID, MatchAnyRegion: collected.matchAnyRegion}
+	result, err := c.executeOperation(ctx, collected, &pb.Operation{
 		Request: &pb.Operation_GetPayment{GetPayment: request},
 	})
 	return result.GetPayment(), err
@@ -162,6 +171,9 @@ func (c *Client) GetPayment(ctx context.Context, accountID, paymentID string, op
 func (c *Client) executeWrite(ctx context.Context, options callOptions, request *pb.Operation) (*pb.WriteResponse, error) {
 	if options.hasID && options.id == "" && request.GetCreateAccount() == nil {
 		return nil, fmt.Errorf(`%w: WithID is "", expected <region>.<name>; omit the option for a new ID`, ErrInvalid)
+	}
+	if options.matchAnyRegion && !request.SetMatchAnyRegion() {
+		return nil, fmt.Errorf("%w: WithMatchAnyRegion applies only to payments, holds and their follow-ups", ErrInvalid)
 	}
 	if options.durability != OneRegion {
 		request.SetDurability(options.durability)

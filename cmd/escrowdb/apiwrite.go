@@ -63,8 +63,9 @@ func (f *annotationFlags) buildOptions() ([]client.CallOption, error) {
 type paymentFlags struct {
 	apiFlags
 	annotationFlags
-	id        string
-	localOnly bool
+	id             string
+	localOnly      bool
+	matchAnyRegion bool
 }
 
 func (f *paymentFlags) registerPaymentFlags(command *cobra.Command) {
@@ -73,8 +74,15 @@ func (f *paymentFlags) registerPaymentFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.id, "id", "", "`ID` of the payment, <region>.<name>; repeating it never pays twice (default: a new ID)")
 }
 
-func (f *paymentFlags) registerDebitFlags(command *cobra.Command) {
+// registerRepeatableFlags is for the writes that a payment scheme may repeat to another region.
+func (f *paymentFlags) registerRepeatableFlags(command *cobra.Command) {
 	f.registerPaymentFlags(command)
+	command.Flags().BoolVar(&f.matchAnyRegion, "match-any-region", false,
+		"take a write with the same name under another prefix for this one, and find a hold or original payment under any prefix")
+}
+
+func (f *paymentFlags) registerDebitFlags(command *cobra.Command) {
+	f.registerRepeatableFlags(command)
 	command.Flags().BoolVar(&f.localOnly, "local-only", false, "refuse at once instead of waiting for another region's rights")
 }
 
@@ -118,6 +126,9 @@ func (f *paymentFlags) runPayment(command *cobra.Command, accountID string, send
 		options = append(options, client.WithID(id))
 		if f.localOnly {
 			options = append(options, client.WithLocalOnly())
+		}
+		if f.matchAnyRegion {
+			options = append(options, client.WithMatchAnyRegion())
 		}
 		response, err := send(ledger, options)
 		return f.reportWrite(command, response, err, "run the same command with --id "+id+"; another ID would pay twice")

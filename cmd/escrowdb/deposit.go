@@ -15,6 +15,6 @@ func newDepositCommand() *cobra.Command {
 		Args:    requireArgumentCount(2),
 		RunE:    flags.newExternalPaymentRunner((*client.Client).Deposit),
 	}
-	flags.registerPaymentFlags(command)
+	flags.registerRepeatableFlags(command)
 	return command
 }

@@ -139,7 +139,7 @@ func newHoldVoidCommand() *cobra.Command {
 				})
 		},
 	}
-	flags.registerPaymentFlags(command)
+	flags.registerRepeatableFlags(command)
 	command.Flags().BoolVar(&allowMissing, "allow-missing", false, "also void a hold that has expired or has not arrived, and refuse a late hold or capture")
 	return command
 }

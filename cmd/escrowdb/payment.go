@@ -11,7 +11,7 @@ import (
 
 func newPaymentCommand() *cobra.Command {
 	var flags apiFlags
-	var listsRefunds bool
+	var listsRefunds, matchAnyRegion bool
 	command := &cobra.Command{
 		Use:     "payment ACCOUNT PAYMENT_ID",
 		Short:   "Show the outcome of a payment from an account, or of a deposit to it",
@@ -26,7 +26,11 @@ func newPaymentCommand() *cobra.Command {
 					}
 					return flags.printOutput(command.OutOrStdout(), apiJSON{&pb.ListRefundsResponse{Refunds: refunds}}, buildRefundTable(refunds))
 				}
-				payment, err := ledger.GetPayment(command.Context(), arguments[0], arguments[1])
+				var options []client.CallOption
+				if matchAnyRegion {
+					options = append(options, client.WithMatchAnyRegion())
+				}
+				payment, err := ledger.GetPayment(command.Context(), arguments[0], arguments[1], options...)
 				if err != nil {
 					return err
 				}
@@ -37,12 +41,18 @@ func newPaymentCommand() *cobra.Command {
 				}
 				table.addRow(payment.GetId(), payment.GetStatus(), formatReason(payment.GetReason()), payment.GetKind(),
 					payment.GetAmount(), cmp.Or(payment.GetSuccessor(), formatPayees(payment.GetPayees())), formatTimestamp(payment.GetTime()), formatTokenNames(payment), limit)
-				return flags.printOutput(command.OutOrStdout(), apiJSON{payment}, table, buildLegTable(payment.GetTransaction()))
+				original := outputTable{{"DUPLICATE OF"}}
+				if payment.DuplicateOf != nil {
+					original.addRow(payment.GetDuplicateOf())
+				}
+				return flags.printOutput(command.OutOrStdout(), apiJSON{payment}, table, original, buildLegTable(payment.GetTransaction()))
 			})
 		},
 	}
 	flags.registerFlags(command)
 	command.Flags().BoolVar(&listsRefunds, "refunds", false, "list the payment's confirmed refunds instead")
+	command.Flags().BoolVar(&matchAnyRegion, "match-any-region", false, "find the name in PAYMENT_ID under any prefix")
+	command.MarkFlagsMutuallyExclusive("refunds", "match-any-region")
 	return command
 }
 

@@ -37,3 +37,6 @@ func (r *Request) SetTokenName(name string) {
 func (r *Request) IsBarrierRead() bool {
 	return r.Operation == Operation_GET_ACCOUNT && r.Session == nil && !r.AllowPendingCredits
 }
+
+// NeedsPrefix reports whether the request has match_any_region, and no leader has selected its prefix yet.
+func (t *Terms) NeedsPrefix() bool { return t != nil && t.MatchAnyRegion && !t.IsPrefixSelected }

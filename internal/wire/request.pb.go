@@ -941,8 +941,14 @@ type Terms struct {
 	// One region index per byte, the home first.
 	RightsRegions []byte `protobuf:"bytes,71,opt,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
 	// The write has durability two_regions. It is not part of the body. Cluster version 6.
-	NeedsTwoRegions bool           `protobuf:"varint,15,opt,name=needs_two_regions,json=needsTwoRegions,proto3" json:"needs_two_regions,omitempty"`
-	CoverageQuery   *CoverageQuery `protobuf:"bytes,90,opt,name=coverage_query,json=coverageQuery,proto3" json:"coverage_query,omitempty"`
+	NeedsTwoRegions bool `protobuf:"varint,15,opt,name=needs_two_regions,json=needsTwoRegions,proto3" json:"needs_two_regions,omitempty"`
+	// The request has match_any_region, which is not part of the body. Cluster version 6.
+	MatchAnyRegion bool `protobuf:"varint,14,opt,name=match_any_region,json=matchAnyRegion,proto3" json:"match_any_region,omitempty"`
+	// With match_any_region: a leader has selected the prefix of payment_id and related_id.
+	IsPrefixSelected bool `protobuf:"varint,160,opt,name=is_prefix_selected,json=isPrefixSelected,proto3" json:"is_prefix_selected,omitempty"`
+	// For a GET_PAYMENT with match_any_region: the follow-up whose hold or original payment is to be found, if any.
+	FollowUp      Operation      `protobuf:"varint,161,opt,name=follow_up,json=followUp,proto3,enum=escrowdb.wire.Operation" json:"follow_up,omitempty"`
+	CoverageQuery *CoverageQuery `protobuf:"bytes,90,opt,name=coverage_query,json=coverageQuery,proto3" json:"coverage_query,omitempty"`
 	// The requested legs. Only a replay has their outcome.
 	Transaction   *v1.Transaction `protobuf:"bytes,92,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Reservation   *Reservation    `protobuf:"bytes,91,opt,name=reservation,proto3" json:"reservation,omitempty"`
@@ -1041,6 +1047,27 @@ func (x *Terms) GetNeedsTwoRegions() bool {
 		return x.NeedsTwoRegions
 	}
 	return false
+}
+
+func (x *Terms) GetMatchAnyRegion() bool {
+	if x != nil {
+		return x.MatchAnyRegion
+	}
+	return false
+}
+
+func (x *Terms) GetIsPrefixSelected() bool {
+	if x != nil {
+		return x.IsPrefixSelected
+	}
+	return false
+}
+
+func (x *Terms) GetFollowUp() Operation {
+	if x != nil {
+		return x.FollowUp
+	}
+	return Operation_UNSPECIFIED
 }
 
 func (x *Terms) GetCoverageQuery() *CoverageQuery {
@@ -2015,10 +2042,12 @@ type Response struct {
 	Timestamp   uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	CrossRegion bool   `protobuf:"varint,6,opt,name=cross_region,json=crossRegion,proto3" json:"cross_region,omitempty"`
 	// With Terms.needs_two_regions: one bit for each region that has the write.
-	ReplicatedRegionMask uint32          `protobuf:"varint,90,opt,name=replicated_region_mask,json=replicatedRegionMask,proto3" json:"replicated_region_mask,omitempty"`
-	Accounts             []*AccountState `protobuf:"bytes,7,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Payment              *v1.Payment     `protobuf:"bytes,8,opt,name=payment,proto3" json:"payment,omitempty"`
-	Entries              []*v1.Entry     `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
+	ReplicatedRegionMask uint32 `protobuf:"varint,90,opt,name=replicated_region_mask,json=replicatedRegionMask,proto3" json:"replicated_region_mask,omitempty"`
+	// With Terms.match_any_region: the ID that has the outcome, if that may differ from the request's.
+	DecidedId string          `protobuf:"bytes,160,opt,name=decided_id,json=decidedId,proto3" json:"decided_id,omitempty"`
+	Accounts  []*AccountState `protobuf:"bytes,7,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Payment   *v1.Payment     `protobuf:"bytes,8,opt,name=payment,proto3" json:"payment,omitempty"`
+	Entries   []*v1.Entry     `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
 	// 0 on the last page.
 	NextPageStart uint64                 `protobuf:"varint,10,opt,name=next_page_start,json=nextPageStart,proto3" json:"next_page_start,omitempty"`
 	Audit         *v1.Audit              `protobuf:"bytes,11,opt,name=audit,proto3" json:"audit,omitempty"`
@@ -2145,6 +2174,13 @@ func (x *Response) GetReplicatedRegionMask() uint32 {
 		return x.ReplicatedRegionMask
 	}
 	return 0
+}
+
+func (x *Response) GetDecidedId() string {
+	if x != nil {
+		return x.DecidedId
+	}
+	return ""
 }
 
 func (x *Response) GetAccounts() []*AccountState {
@@ -3097,7 +3133,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
 	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\x12\x19\n" +
 	"\x05fence\x18\x05 \x01(\x06H\x00R\x05fence\x88\x01\x01B\b\n" +
-	"\x06_fenceJ\x04\b\x01\x10\x02\"\xff\x03\n" +
+	"\x06_fenceJ\x04\b\x01\x10\x02\"\x90\x05\n" +
 	"\x05Terms\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\x01 \x01(\fR\n" +
@@ -3111,7 +3147,10 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12%\n" +
 	"\x0erights_regions\x18G \x01(\fR\rrightsRegions\x12*\n" +
-	"\x11needs_two_regions\x18\x0f \x01(\bR\x0fneedsTwoRegions\x12C\n" +
+	"\x11needs_two_regions\x18\x0f \x01(\bR\x0fneedsTwoRegions\x12(\n" +
+	"\x10match_any_region\x18\x0e \x01(\bR\x0ematchAnyRegion\x12-\n" +
+	"\x12is_prefix_selected\x18\xa0\x01 \x01(\bR\x10isPrefixSelected\x126\n" +
+	"\tfollow_up\x18\xa1\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\bfollowUp\x12C\n" +
 	"\x0ecoverage_query\x18Z \x01(\v2\x1c.escrowdb.wire.CoverageQueryR\rcoverageQuery\x12:\n" +
 	"\vtransaction\x18\\ \x01(\v2\x18.escrowdb.v1.TransactionR\vtransaction\x12<\n" +
 	"\vreservation\x18[ \x01(\v2\x1a.escrowdb.wire.ReservationR\vreservation\"\x85\x01\n" +
@@ -3187,7 +3226,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
 	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\x12'\n" +
 	"\x0ffinal_timestamp\x18\x05 \x01(\x06R\x0efinalTimestamp\x12'\n" +
-	"\x0frestore_lineage\x18\x06 \x03(\x06R\x0erestoreLineage\"\xd6\x10\n" +
+	"\x0frestore_lineage\x18\x06 \x03(\x06R\x0erestoreLineage\"\xf6\x10\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -3195,7 +3234,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\rR\x06origin\x12\x1c\n" +
 	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x12!\n" +
 	"\fcross_region\x18\x06 \x01(\bR\vcrossRegion\x124\n" +
-	"\x16replicated_region_mask\x18Z \x01(\rR\x14replicatedRegionMask\x127\n" +
+	"\x16replicated_region_mask\x18Z \x01(\rR\x14replicatedRegionMask\x12\x1e\n" +
+	"\n" +
+	"decided_id\x18\xa0\x01 \x01(\tR\tdecidedId\x127\n" +
 	"\baccounts\x18\a \x03(\v2\x1b.escrowdb.wire.AccountStateR\baccounts\x12.\n" +
 	"\apayment\x18\b \x01(\v2\x14.escrowdb.v1.PaymentR\apayment\x12,\n" +
 	"\aentries\x18\t \x03(\v2\x12.escrowdb.v1.EntryR\aentries\x12&\n" +
@@ -3457,55 +3498,56 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	34, // 17: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
 	28, // 18: escrowdb.wire.Replay.returning_amounts:type_name -> escrowdb.wire.Replay.ReturningAmountsEntry
 	35, // 19: escrowdb.wire.Replay.share_forwarding:type_name -> escrowdb.v1.ShareForwarding
-	7,  // 20: escrowdb.wire.Terms.coverage_query:type_name -> escrowdb.wire.CoverageQuery
-	36, // 21: escrowdb.wire.Terms.transaction:type_name -> escrowdb.v1.Transaction
-	8,  // 22: escrowdb.wire.Terms.reservation:type_name -> escrowdb.wire.Reservation
-	37, // 23: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	37, // 24: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	38, // 25: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	10, // 26: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	37, // 27: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
-	39, // 28: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
-	40, // 29: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
-	13, // 30: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
-	12, // 31: escrowdb.wire.AccountListing.cut_off:type_name -> escrowdb.wire.CutOff
-	15, // 32: escrowdb.wire.AccountListing.partition:type_name -> escrowdb.wire.Partition
-	16, // 33: escrowdb.wire.AccountListing.remainder:type_name -> escrowdb.wire.AccountRange
-	17, // 34: escrowdb.wire.AccountPage.next:type_name -> escrowdb.wire.AccountListing
-	1,  // 35: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	31, // 36: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	21, // 37: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	40, // 38: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	41, // 39: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	42, // 40: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	43, // 41: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	22, // 42: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	23, // 43: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	25, // 44: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	39, // 45: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	44, // 46: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	11, // 47: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	19, // 48: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	45, // 49: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	46, // 50: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	27, // 51: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	47, // 52: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	48, // 53: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	14, // 54: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	18, // 55: escrowdb.wire.Response.account_page:type_name -> escrowdb.wire.AccountPage
-	9,  // 56: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
-	49, // 57: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
-	50, // 58: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
-	51, // 59: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	52, // 60: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	53, // 61: escrowdb.wire.AccountState.closure:type_name -> escrowdb.v1.Closure
-	15, // 62: escrowdb.wire.Position.feed_partition:type_name -> escrowdb.wire.Partition
-	24, // 63: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	0,  // 20: escrowdb.wire.Terms.follow_up:type_name -> escrowdb.wire.Operation
+	7,  // 21: escrowdb.wire.Terms.coverage_query:type_name -> escrowdb.wire.CoverageQuery
+	36, // 22: escrowdb.wire.Terms.transaction:type_name -> escrowdb.v1.Transaction
+	8,  // 23: escrowdb.wire.Terms.reservation:type_name -> escrowdb.wire.Reservation
+	37, // 24: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	37, // 25: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	38, // 26: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	10, // 27: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	37, // 28: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
+	39, // 29: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
+	40, // 30: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
+	13, // 31: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
+	12, // 32: escrowdb.wire.AccountListing.cut_off:type_name -> escrowdb.wire.CutOff
+	15, // 33: escrowdb.wire.AccountListing.partition:type_name -> escrowdb.wire.Partition
+	16, // 34: escrowdb.wire.AccountListing.remainder:type_name -> escrowdb.wire.AccountRange
+	17, // 35: escrowdb.wire.AccountPage.next:type_name -> escrowdb.wire.AccountListing
+	1,  // 36: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	31, // 37: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	21, // 38: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	40, // 39: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	41, // 40: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	42, // 41: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	43, // 42: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	22, // 43: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	23, // 44: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	25, // 45: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	39, // 46: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	44, // 47: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	11, // 48: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	19, // 49: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	45, // 50: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	46, // 51: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	27, // 52: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
+	47, // 53: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	48, // 54: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	14, // 55: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	18, // 56: escrowdb.wire.Response.account_page:type_name -> escrowdb.wire.AccountPage
+	9,  // 57: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
+	49, // 58: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
+	50, // 59: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
+	51, // 60: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	52, // 61: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	53, // 62: escrowdb.wire.AccountState.closure:type_name -> escrowdb.v1.Closure
+	15, // 63: escrowdb.wire.Position.feed_partition:type_name -> escrowdb.wire.Partition
+	24, // 64: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

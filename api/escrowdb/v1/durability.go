@@ -40,10 +40,7 @@ func (x *Operation) GetDurability() Durability {
 
 // SetDurability sets the durability of the write in x. It does not change a read.
 func (x *Operation) SetDurability(durability Durability) {
-	operation := x.ProtoReflect()
-	if variant := operation.WhichOneof(operation.Descriptor().Oneofs().ByName("request")); variant != nil {
-		if field := variant.Message().Fields().ByName("durability"); field != nil {
-			operation.Mutable(variant).Message().Set(field, protoreflect.ValueOfEnum(durability.Number()))
-		}
+	if request, field := x.findRequestField("durability"); field != nil {
+		request.Set(field, protoreflect.ValueOfEnum(durability.Number()))
 	}
 }

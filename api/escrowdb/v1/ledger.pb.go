@@ -205,6 +205,8 @@ const (
 	// A change of the account's rights_regions.
 	PaymentKind_rights_change PaymentKind = 20
 	PaymentKind_closure       PaymentKind = 21
+	// Only in the feed, and without an effect: the write id repeats related_id, and both took effect. Both have match_any_region.
+	PaymentKind_duplicate PaymentKind = 30
 )
 
 // Enum value maps for PaymentKind.
@@ -226,6 +228,7 @@ var (
 		13: "hold_adjustment",
 		20: "rights_change",
 		21: "closure",
+		30: "duplicate",
 	}
 	PaymentKind_value = map[string]int32{
 		"kind_unspecified": 0,
@@ -244,6 +247,7 @@ var (
 		"hold_adjustment":  13,
 		"rights_change":    20,
 		"closure":          21,
+		"duplicate":        30,
 	}
 )
 
@@ -707,10 +711,13 @@ type DepositRequest struct {
 	// At most 256 bytes.
 	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
-	Metadata      map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Metadata map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The name in id identifies the write under every prefix: a repeat that this region has seen gets the first outcome, with its ID.
+	// It is not part of the body. Cluster version 6.
+	MatchAnyRegion bool       `protobuf:"varint,14,opt,name=match_any_region,json=matchAnyRegion,proto3" json:"match_any_region,omitempty"`
+	Durability     Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DepositRequest) Reset() {
@@ -778,6 +785,13 @@ func (x *DepositRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *DepositRequest) GetMatchAnyRegion() bool {
+	if x != nil {
+		return x.MatchAnyRegion
+	}
+	return false
+}
+
 func (x *DepositRequest) GetDurability() Durability {
 	if x != nil {
 		return x.Durability
@@ -795,10 +809,13 @@ type WithdrawRequest struct {
 	// At most 256 bytes.
 	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
-	Metadata      map[string]string `protobuf:"bytes,6,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Metadata map[string]string `protobuf:"bytes,6,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The name in id identifies the write under every prefix: a repeat that this region has seen gets the first outcome, with its ID.
+	// It is not part of the body. Cluster version 6.
+	MatchAnyRegion bool       `protobuf:"varint,14,opt,name=match_any_region,json=matchAnyRegion,proto3" json:"match_any_region,omitempty"`
+	Durability     Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WithdrawRequest) Reset() {
@@ -873,6 +890,13 @@ func (x *WithdrawRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *WithdrawRequest) GetMatchAnyRegion() bool {
+	if x != nil {
+		return x.MatchAnyRegion
+	}
+	return false
+}
+
 func (x *WithdrawRequest) GetDurability() Durability {
 	if x != nil {
 		return x.Durability
@@ -945,10 +969,13 @@ type TransferRequest struct {
 	// At most 256 bytes.
 	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
-	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Metadata map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The name in id identifies the write under every prefix: a repeat that this region has seen gets the first outcome, with its ID.
+	// It is not part of the body. Cluster version 6.
+	MatchAnyRegion bool       `protobuf:"varint,14,opt,name=match_any_region,json=matchAnyRegion,proto3" json:"match_any_region,omitempty"`
+	Durability     Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TransferRequest) Reset() {
@@ -1035,6 +1062,13 @@ func (x *TransferRequest) GetMetadata() map[string]string {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *TransferRequest) GetMatchAnyRegion() bool {
+	if x != nil {
+		return x.MatchAnyRegion
+	}
+	return false
 }
 
 func (x *TransferRequest) GetDurability() Durability {
@@ -1135,10 +1169,13 @@ type CreateTransactionRequest struct {
 	// At most 256 bytes.
 	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
-	Metadata      map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Metadata map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The name in id identifies the write under every prefix: a repeat that this region has seen gets the first outcome, with its ID.
+	// It is not part of the body. Cluster version 6.
+	MatchAnyRegion bool       `protobuf:"varint,14,opt,name=match_any_region,json=matchAnyRegion,proto3" json:"match_any_region,omitempty"`
+	Durability     Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreateTransactionRequest) Reset() {
@@ -1204,6 +1241,13 @@ func (x *CreateTransactionRequest) GetMetadata() map[string]string {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *CreateTransactionRequest) GetMatchAnyRegion() bool {
+	if x != nil {
+		return x.MatchAnyRegion
+	}
+	return false
 }
 
 func (x *CreateTransactionRequest) GetDurability() Durability {
@@ -1386,10 +1430,13 @@ type CreateHoldRequest struct {
 	// At most 256 bytes.
 	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
-	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Metadata map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The name in id identifies the write under every prefix: a repeat that this region has seen gets the first outcome, with its ID.
+	// It is not part of the body. Cluster version 6.
+	MatchAnyRegion bool       `protobuf:"varint,14,opt,name=match_any_region,json=matchAnyRegion,proto3" json:"match_any_region,omitempty"`
+	Durability     Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreateHoldRequest) Reset() {
@@ -1478,6 +1525,13 @@ func (x *CreateHoldRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *CreateHoldRequest) GetMatchAnyRegion() bool {
+	if x != nil {
+		return x.MatchAnyRegion
+	}
+	return false
+}
+
 func (x *CreateHoldRequest) GetDurability() Durability {
 	if x != nil {
 		return x.Durability
@@ -1489,7 +1543,7 @@ type AdjustHoldRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
 	HoldId    string                 `protobuf:"bytes,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
-	// Has the prefix of hold_id.
+	// Has the prefix of hold_id, except with match_any_region.
 	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// The hold's new total, including what has been captured. An increase is refused as any debit is.
 	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
@@ -1500,10 +1554,12 @@ type AdjustHoldRequest struct {
 	// At most 256 bytes.
 	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
-	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Metadata map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in CreateHoldRequest. The hold may then have any prefix, and the write gets that prefix too.
+	MatchAnyRegion bool       `protobuf:"varint,14,opt,name=match_any_region,json=matchAnyRegion,proto3" json:"match_any_region,omitempty"`
+	Durability     Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdjustHoldRequest) Reset() {
@@ -1592,6 +1648,13 @@ func (x *AdjustHoldRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *AdjustHoldRequest) GetMatchAnyRegion() bool {
+	if x != nil {
+		return x.MatchAnyRegion
+	}
+	return false
+}
+
 func (x *AdjustHoldRequest) GetDurability() Durability {
 	if x != nil {
 		return x.Durability
@@ -1603,7 +1666,7 @@ type CaptureHoldRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
 	HoldId    string                 `protobuf:"bytes,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
-	// Has the prefix of hold_id.
+	// Has the prefix of hold_id, except with match_any_region.
 	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// Required without payees. With them, it is their sum or absent.
 	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
@@ -1618,10 +1681,12 @@ type CaptureHoldRequest struct {
 	// Splits the capture, as for a fee. The hold's payee must be one of them. Default: it gets the whole amount.
 	Payees []*Payee `protobuf:"bytes,9,rep,name=payees,proto3" json:"payees,omitempty"`
 	// Refuse an excess at once, with rights_unavailable, instead of waiting for another region.
-	LocalOnly     bool       `protobuf:"varint,10,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
-	Durability    Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LocalOnly bool `protobuf:"varint,10,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	// As in CreateHoldRequest. The hold may then have any prefix, and the write gets that prefix too.
+	MatchAnyRegion bool       `protobuf:"varint,14,opt,name=match_any_region,json=matchAnyRegion,proto3" json:"match_any_region,omitempty"`
+	Durability     Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CaptureHoldRequest) Reset() {
@@ -1724,6 +1789,13 @@ func (x *CaptureHoldRequest) GetLocalOnly() bool {
 	return false
 }
 
+func (x *CaptureHoldRequest) GetMatchAnyRegion() bool {
+	if x != nil {
+		return x.MatchAnyRegion
+	}
+	return false
+}
+
 func (x *CaptureHoldRequest) GetDurability() Durability {
 	if x != nil {
 		return x.Durability
@@ -1735,17 +1807,19 @@ type VoidHoldRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
 	HoldId    string                 `protobuf:"bytes,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
-	// Has the prefix of hold_id.
+	// Has the prefix of hold_id, except with match_any_region.
 	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// At most 256 bytes.
 	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Confirm the void although the account has no confirmed hold with hold_id. A later hold with that ID is refused with hold_closed.
-	AllowMissing  bool       `protobuf:"varint,6,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
-	Durability    Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowMissing bool `protobuf:"varint,6,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	// As in CreateHoldRequest. The hold may then have any prefix, and the write gets that prefix too.
+	MatchAnyRegion bool       `protobuf:"varint,14,opt,name=match_any_region,json=matchAnyRegion,proto3" json:"match_any_region,omitempty"`
+	Durability     Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VoidHoldRequest) Reset() {
@@ -1820,6 +1894,13 @@ func (x *VoidHoldRequest) GetAllowMissing() bool {
 	return false
 }
 
+func (x *VoidHoldRequest) GetMatchAnyRegion() bool {
+	if x != nil {
+		return x.MatchAnyRegion
+	}
+	return false
+}
+
 func (x *VoidHoldRequest) GetDurability() Durability {
 	if x != nil {
 		return x.Durability
@@ -1831,7 +1912,7 @@ type RefundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The payee of the original payment, which the refund debits.
 	AccountId string `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
-	// Has the prefix of payment_id.
+	// Has the prefix of payment_id, except with match_any_region.
 	Id    string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Payer string `protobuf:"bytes,3,opt,name=payer,proto3" json:"payer,omitempty"`
 	// The ID of the transfer or capture.
@@ -1842,10 +1923,12 @@ type RefundRequest struct {
 	// At most 256 bytes.
 	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
-	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Metadata map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in TransferRequest. The payment may then have any prefix, and the refund gets that prefix too.
+	MatchAnyRegion bool       `protobuf:"varint,14,opt,name=match_any_region,json=matchAnyRegion,proto3" json:"match_any_region,omitempty"`
+	Durability     Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RefundRequest) Reset() {
@@ -1932,6 +2015,13 @@ func (x *RefundRequest) GetMetadata() map[string]string {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *RefundRequest) GetMatchAnyRegion() bool {
+	if x != nil {
+		return x.MatchAnyRegion
+	}
+	return false
 }
 
 func (x *RefundRequest) GetDurability() Durability {
@@ -2337,10 +2427,11 @@ func (x *RegionProgress) GetPending() []string {
 }
 
 type WriteResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Status Status                 `protobuf:"varint,2,opt,name=status,proto3,enum=escrowdb.v1.Status" json:"status,omitempty"`
-	Reason Reason                 `protobuf:"varint,3,opt,name=reason,proto3,enum=escrowdb.v1.Reason" json:"reason,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With match_any_region, the prefix may differ from the request's. The outcome is stored under this ID only.
+	Id     string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Status Status `protobuf:"varint,2,opt,name=status,proto3,enum=escrowdb.v1.Status" json:"status,omitempty"`
+	Reason Reason `protobuf:"varint,3,opt,name=reason,proto3,enum=escrowdb.v1.Reason" json:"reason,omitempty"`
 	// Send it as Consistency-Token to read this write in another region.
 	ConsistencyToken string `protobuf:"bytes,4,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	// The write waited for another region: for rights, for a barrier, or because that region owns the ID.
@@ -2924,11 +3015,13 @@ func (x *BatchGetAccountsResponse) GetAccounts() []*Account {
 }
 
 type GetPaymentRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AccountId     string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
-	PaymentId     string                 `protobuf:"bytes,2,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	PaymentId string                 `protobuf:"bytes,2,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
+	// Find the name in payment_id under any prefix, and prefer the earliest confirmed write. Cluster version 6.
+	MatchAnyRegion bool `protobuf:"varint,14,opt,name=match_any_region,json=matchAnyRegion,proto3" json:"match_any_region,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetPaymentRequest) Reset() {
@@ -2973,6 +3066,13 @@ func (x *GetPaymentRequest) GetPaymentId() string {
 		return x.PaymentId
 	}
 	return ""
+}
+
+func (x *GetPaymentRequest) GetMatchAnyRegion() bool {
+	if x != nil {
+		return x.MatchAnyRegion
+	}
+	return false
 }
 
 type Payment struct {
@@ -3020,7 +3120,11 @@ type Payment struct {
 	// The whole transaction, if this transfer is one payer's part of one. Only amount and payees are changes of this payment.
 	Transaction *Transaction `protobuf:"bytes,70,opt,name=transaction,proto3,oneof" json:"transaction,omitempty"`
 	// Only for a closure.
-	Successor     *string `protobuf:"bytes,80,opt,name=successor,proto3,oneof" json:"successor,omitempty"`
+	Successor *string `protobuf:"bytes,80,opt,name=successor,proto3,oneof" json:"successor,omitempty"`
+	// As in the request. Absent unless it is true.
+	MatchAnyRegion *bool `protobuf:"varint,90,opt,name=match_any_region,json=matchAnyRegion,proto3,oneof" json:"match_any_region,omitempty"`
+	// Only from GetPayment: the earliest write that this one repeats, if this region's feed has a duplicate change for it.
+	DuplicateOf   *string `protobuf:"bytes,91,opt,name=duplicate_of,json=duplicateOf,proto3,oneof" json:"duplicate_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3233,6 +3337,20 @@ func (x *Payment) GetTransaction() *Transaction {
 func (x *Payment) GetSuccessor() string {
 	if x != nil && x.Successor != nil {
 		return *x.Successor
+	}
+	return ""
+}
+
+func (x *Payment) GetMatchAnyRegion() bool {
+	if x != nil && x.MatchAnyRegion != nil {
+		return *x.MatchAnyRegion
+	}
+	return false
+}
+
+func (x *Payment) GetDuplicateOf() string {
+	if x != nil && x.DuplicateOf != nil {
+		return *x.DuplicateOf
 	}
 	return ""
 }
@@ -4535,8 +4653,10 @@ type Entry struct {
 	// As in Payment, for an opening or a deposit.
 	TokenName       *string `protobuf:"bytes,20,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
 	ReplayTokenName *string `protobuf:"bytes,21,opt,name=replay_token_name,json=replayTokenName,proto3,oneof" json:"replay_token_name,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in Payment. The credits of payees lack it.
+	DuplicateOf   *string `protobuf:"bytes,30,opt,name=duplicate_of,json=duplicateOf,proto3,oneof" json:"duplicate_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -4649,6 +4769,13 @@ func (x *Entry) GetTokenName() string {
 func (x *Entry) GetReplayTokenName() string {
 	if x != nil && x.ReplayTokenName != nil {
 		return *x.ReplayTokenName
+	}
+	return ""
+}
+
+func (x *Entry) GetDuplicateOf() string {
+	if x != nil && x.DuplicateOf != nil {
+		return *x.DuplicateOf
 	}
 	return ""
 }
@@ -8257,20 +8384,21 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc1\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xeb\x02\n" +
 	"\x0eDepositRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
 	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1b\n" +
 	"\x06amount\x18\x03 \x01(\x03B\x03\xe0A\x02R\x06amount\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12E\n" +
-	"\bmetadata\x18\x05 \x03(\v2).escrowdb.v1.DepositRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\bmetadata\x18\x05 \x03(\v2).escrowdb.v1.DepositRequest.MetadataEntryR\bmetadata\x12(\n" +
+	"\x10match_any_region\x18\x0e \x01(\bR\x0ematchAnyRegion\x127\n" +
 	"\n" +
 	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
 	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8c\x03\n" +
 	"\x0fWithdrawRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
@@ -8279,7 +8407,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"local_only\x18\x04 \x01(\bR\tlocalOnly\x12\x1c\n" +
 	"\treference\x18\x05 \x01(\tR\treference\x12F\n" +
-	"\bmetadata\x18\x06 \x03(\v2*.escrowdb.v1.WithdrawRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\bmetadata\x18\x06 \x03(\v2*.escrowdb.v1.WithdrawRequest.MetadataEntryR\bmetadata\x12(\n" +
+	"\x10match_any_region\x18\x0e \x01(\bR\x0ematchAnyRegion\x127\n" +
 	"\n" +
 	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
 	"durability\x1a;\n" +
@@ -8288,7 +8417,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"9\n" +
 	"\x05Payee\x12\x13\n" +
 	"\x02to\x18\x01 \x01(\tB\x03\xe0A\x02R\x02to\x12\x1b\n" +
-	"\x06amount\x18\x02 \x01(\x03B\x03\xe0A\x02R\x06amount\"\x99\x03\n" +
+	"\x06amount\x18\x02 \x01(\x03B\x03\xe0A\x02R\x06amount\"\xc3\x03\n" +
 	"\x0fTransferRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
@@ -8299,7 +8428,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
 	"\treference\x18\a \x01(\tR\treference\x12F\n" +
-	"\bmetadata\x18\b \x03(\v2*.escrowdb.v1.TransferRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\bmetadata\x18\b \x03(\v2*.escrowdb.v1.TransferRequest.MetadataEntryR\bmetadata\x12(\n" +
+	"\x10match_any_region\x18\x0e \x01(\bR\x0ematchAnyRegion\x127\n" +
 	"\n" +
 	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
 	"durability\x1a;\n" +
@@ -8312,14 +8442,15 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x13\n" +
 	"\x05up_to\x18\x04 \x01(\bR\x04upTo\x12&\n" +
 	"\fremainder_of\x18\x05 \x01(\rH\x00R\vremainderOf\x88\x01\x01B\x0f\n" +
-	"\r_remainder_of\"\xde\x02\n" +
+	"\r_remainder_of\"\x88\x03\n" +
 	"\x18CreateTransactionRequest\x12\x13\n" +
 	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\x12)\n" +
 	"\x04legs\x18\x02 \x03(\v2\x10.escrowdb.v1.LegB\x03\xe0A\x02R\x04legs\x12\x1d\n" +
 	"\n" +
 	"local_only\x18\x03 \x01(\bR\tlocalOnly\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12O\n" +
-	"\bmetadata\x18\x05 \x03(\v23.escrowdb.v1.CreateTransactionRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\bmetadata\x18\x05 \x03(\v23.escrowdb.v1.CreateTransactionRequest.MetadataEntryR\bmetadata\x12(\n" +
+	"\x10match_any_region\x18\x0e \x01(\bR\x0ematchAnyRegion\x127\n" +
 	"\n" +
 	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
 	"durability\x1a;\n" +
@@ -8341,7 +8472,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\vrefused_leg\x18\x02 \x01(\rH\x00R\n" +
 	"refusedLeg\x88\x01\x01\x12-\n" +
 	"\x12rights_unreachable\x18\x03 \x01(\bR\x11rightsUnreachableB\x0e\n" +
-	"\f_refused_leg\"\xb0\x03\n" +
+	"\f_refused_leg\"\xda\x03\n" +
 	"\x11CreateHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
@@ -8352,13 +8483,14 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
 	"\treference\x18\a \x01(\tR\treference\x12H\n" +
-	"\bmetadata\x18\b \x03(\v2,.escrowdb.v1.CreateHoldRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\bmetadata\x18\b \x03(\v2,.escrowdb.v1.CreateHoldRequest.MetadataEntryR\bmetadata\x12(\n" +
+	"\x10match_any_region\x18\x0e \x01(\bR\x0ematchAnyRegion\x127\n" +
 	"\n" +
 	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
 	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x03\n" +
 	"\x11AdjustHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
@@ -8369,13 +8501,14 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
 	"\treference\x18\a \x01(\tR\treference\x12H\n" +
-	"\bmetadata\x18\b \x03(\v2,.escrowdb.v1.AdjustHoldRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\bmetadata\x18\b \x03(\v2,.escrowdb.v1.AdjustHoldRequest.MetadataEntryR\bmetadata\x12(\n" +
+	"\x10match_any_region\x18\x0e \x01(\bR\x0ematchAnyRegion\x127\n" +
 	"\n" +
 	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
 	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xed\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x04\n" +
 	"\x12CaptureHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
@@ -8389,13 +8522,14 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06payees\x18\t \x03(\v2\x12.escrowdb.v1.PayeeR\x06payees\x12\x1d\n" +
 	"\n" +
 	"local_only\x18\n" +
-	" \x01(\bR\tlocalOnly\x127\n" +
+	" \x01(\bR\tlocalOnly\x12(\n" +
+	"\x10match_any_region\x18\x0e \x01(\bR\x0ematchAnyRegion\x127\n" +
 	"\n" +
 	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
 	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe9\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x93\x03\n" +
 	"\x0fVoidHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
@@ -8403,13 +8537,14 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12F\n" +
 	"\bmetadata\x18\x05 \x03(\v2*.escrowdb.v1.VoidHoldRequest.MetadataEntryR\bmetadata\x12#\n" +
-	"\rallow_missing\x18\x06 \x01(\bR\fallowMissing\x127\n" +
+	"\rallow_missing\x18\x06 \x01(\bR\fallowMissing\x12(\n" +
+	"\x10match_any_region\x18\x0e \x01(\bR\x0ematchAnyRegion\x127\n" +
 	"\n" +
 	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
 	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc7\x03\n" +
 	"\rRefundRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
@@ -8421,7 +8556,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
 	"\treference\x18\a \x01(\tR\treference\x12D\n" +
-	"\bmetadata\x18\b \x03(\v2(.escrowdb.v1.RefundRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\bmetadata\x18\b \x03(\v2(.escrowdb.v1.RefundRequest.MetadataEntryR\bmetadata\x12(\n" +
+	"\x10match_any_region\x18\x0e \x01(\bR\x0ematchAnyRegion\x127\n" +
 	"\n" +
 	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
 	"durability\x1a;\n" +
@@ -8547,12 +8683,14 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x17BatchGetAccountsRequest\x12\x15\n" +
 	"\x03ids\x18\x01 \x03(\tB\x03\xe0A\x02R\x03ids\"L\n" +
 	"\x18BatchGetAccountsResponse\x120\n" +
-	"\baccounts\x18\x01 \x03(\v2\x14.escrowdb.v1.AccountR\baccounts\"[\n" +
+	"\baccounts\x18\x01 \x03(\v2\x14.escrowdb.v1.AccountR\baccounts\"\x85\x01\n" +
 	"\x11GetPaymentRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\"\n" +
 	"\n" +
-	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\xe9\t\n" +
+	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\x12(\n" +
+	"\x10match_any_region\x18\x0e \x01(\bR\x0ematchAnyRegion\"\xe6\n" +
+	"\n" +
 	"\aPayment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -8585,7 +8723,10 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x11replay_token_name\x183 \x01(\tH\x06R\x0freplayTokenName\x88\x01\x01\x12%\n" +
 	"\x0erights_regions\x184 \x03(\tR\rrightsRegions\x12?\n" +
 	"\vtransaction\x18F \x01(\v2\x18.escrowdb.v1.TransactionH\aR\vtransaction\x88\x01\x01\x12!\n" +
-	"\tsuccessor\x18P \x01(\tH\bR\tsuccessor\x88\x01\x01\x1a;\n" +
+	"\tsuccessor\x18P \x01(\tH\bR\tsuccessor\x88\x01\x01\x12-\n" +
+	"\x10match_any_region\x18Z \x01(\bH\tR\x0ematchAnyRegion\x88\x01\x01\x12&\n" +
+	"\fduplicate_of\x18[ \x01(\tH\n" +
+	"R\vduplicateOf\x88\x01\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +
@@ -8598,7 +8739,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x12_replay_token_nameB\x0e\n" +
 	"\f_transactionB\f\n" +
 	"\n" +
-	"_successor\"\x98\x01\n" +
+	"_successorB\x13\n" +
+	"\x11_match_any_regionB\x0f\n" +
+	"\r_duplicate_of\"\x98\x01\n" +
 	"\x12ListRefundsRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\"\n" +
@@ -8720,7 +8863,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12!\n" +
-	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\xc9\x04\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\x82\x05\n" +
 	"\x05Entry\x12\x1d\n" +
 	"\n" +
 	"payment_id\x18\x01 \x01(\tR\tpaymentId\x12\"\n" +
@@ -8737,14 +8880,16 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	" \x01(\tH\x00R\abalance\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"token_name\x18\x14 \x01(\tH\x01R\ttokenName\x88\x01\x01\x12/\n" +
-	"\x11replay_token_name\x18\x15 \x01(\tH\x02R\x0freplayTokenName\x88\x01\x01\x1a;\n" +
+	"\x11replay_token_name\x18\x15 \x01(\tH\x02R\x0freplayTokenName\x88\x01\x01\x12&\n" +
+	"\fduplicate_of\x18\x1e \x01(\tH\x03R\vduplicateOf\x88\x01\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
 	"\n" +
 	"\b_balanceB\r\n" +
 	"\v_token_nameB\x14\n" +
-	"\x12_replay_token_name\"k\n" +
+	"\x12_replay_token_nameB\x0f\n" +
+	"\r_duplicate_of\"k\n" +
 	"\x13ListEntriesResponse\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.escrowdb.v1.EntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x8e\x01\n" +
@@ -9101,7 +9246,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x15amount_below_captured\x10\x0f\x12\x12\n" +
 	"\x0epayee_mismatch\x10\x10\x12\x12\n" +
 	"\x0eaccount_closed\x10\x11\x12\x14\n" +
-	"\x10successor_closed\x10\x12*\xfa\x01\n" +
+	"\x10successor_closed\x10\x12*\x89\x02\n" +
 	"\vPaymentKind\x12\x14\n" +
 	"\x10kind_unspecified\x10\x00\x12\v\n" +
 	"\aopening\x10\x01\x12\v\n" +
@@ -9122,7 +9267,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\asummary\x10\f\x12\x13\n" +
 	"\x0fhold_adjustment\x10\r\x12\x11\n" +
 	"\rrights_change\x10\x14\x12\v\n" +
-	"\aclosure\x10\x15*-\n" +
+	"\aclosure\x10\x15\x12\r\n" +
+	"\tduplicate\x10\x1e*-\n" +
 	"\n" +
 	"Durability\x12\x0e\n" +
 	"\n" +

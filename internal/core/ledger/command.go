@@ -380,6 +380,8 @@ const (
 	Paused
 	// Retiring means that nothing was recorded, because the region is being retired.
 	Retiring
+	// Matched means that nothing was recorded, because the write repeats one with the prefix of Result.MatchedRegion.
+	Matched
 )
 
 // IsDeferred reports whether the write must wait for another region.
@@ -393,6 +395,8 @@ func HashWriteID(accountID, paymentName string) uint64 {
 // Result answers one write command.
 type Result struct {
 	Outcome Outcome
+	// MatchedRegion is set for Matched.
+	MatchedRegion uint8
 	// Replay is set for a replay that is not deferred, and no Conflict.
 	Replay pb.ReplayOutcome
 	// Refusal and Timestamp are set for Decided, and Refusal for RemainderRefused and NotReplayed. With NotReplayed, Timestamp is 0

@@ -6,6 +6,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
 // CollectEvidence adds to write what AppendWrite must include of the history below horizon, the last one that was proposed. The
@@ -21,6 +22,10 @@ func (l *Ledger) lookUpWrite(write *Write) error {
 	err := l.Index.FindCandidates(lookup.NewPaymentKey(idHash, region, &write.PaymentName))
 	if postings.IsInheritedName(write.PaymentName.Text) {
 		_, err = l.Index.FindNamedPayment(write.AccountID, region, &write.PaymentName, new(postings.Record))
+	}
+	if write.MatchAnyRegion {
+		_, matchErr := l.Index.FindMatch(&write.Posting, l.options.Region)
+		err = archive.SelectError(err, matchErr)
 	}
 	var relatedErr error
 	switch {

@@ -18,5 +18,6 @@ func (l *Ledger) prepareMissingVoid(write *Write, exists bool) (Result, error) {
 	l.clock++
 	return Result{}, l.AppendPosting(&postings.Posting{
 		Kind: postings.KindHold, Refusal: pb.Reason_hold_closed, Timestamp: l.clock, PaymentName: postings.NewName(write.GetRelatedName()), AccountID: write.AccountID,
+		MatchAnyRegion: write.MatchAnyRegion,
 	})
 }

@@ -145,6 +145,8 @@ func evictFiles(b *testing.B, directory string) {
 	}
 }
 
+var matchesAnyRegion = flag.Bool("match-any-region", false, "give the transfers of BenchmarkApplyTransfers that option")
+
 // BenchmarkApplyTransfers times the transfers of this region between uniformly chosen accounts. A third of the payees are on the payer's shard.
 func BenchmarkApplyTransfers(b *testing.B) {
 	const shardCount = 3
@@ -167,7 +169,7 @@ func BenchmarkApplyTransfers(b *testing.B) {
 			_, name := ids.Split(ids.MintOrdered("us", time.Unix(0, int64(s.now)), rand.Uint64))
 			payee := ledger.Payee{Shard: rand.IntN(shardCount), Key: drawKey(), Currency: money.PackCurrency("USD")}
 			write := NewTransfer(fmt.Sprintf("eu.%010d", drawKey()), name, fmt.Sprintf("eu.%010d", payee.Key), 1)
-			write.Payees = []ledger.Payee{payee}
+			write.Payees, write.MatchAnyRegion = []ledger.Payee{payee}, *matchesAnyRegion
 			entry = ledger.AppendWrite(entry, &write)
 		}
 		startTime := time.Now()

@@ -174,7 +174,7 @@ func (l *Ledger) issueTransaction(write *Write) error {
 		if record.Account = owner.Key; !slices.Contains(reachedShards, owner.Shard) {
 			reachedShards = append(reachedShards, owner.Shard)
 		} else if record.Kind == postings.KindCredit {
-			record.Transaction, record.LocalOnly = nil, false
+			record.Transaction, record.LocalOnly, record.MatchAnyRegion = nil, false, false
 		}
 		if owner.Shard == l.getActingShard() {
 			l.settleReservation(&record.Posting)

@@ -51,6 +51,11 @@ func (l *Ledger) applyWrite(write *Write) error {
 		if l.Restores.MayBeSummarized(l.options.Region, &write.PaymentName) {
 			return l.addResult(Result{Outcome: Summarized})
 		}
+		if write.MatchAnyRegion {
+			if isAnswered, err := l.answerRepeat(write); isAnswered || err != nil {
+				return err
+			}
+		}
 	}
 
 	if l.isRetiring(write) {

@@ -27,6 +27,8 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, version.Require(r.turn.ClusterVersion, version.V6, "a transaction").Error()))
 	case request.Operation == wire.Operation_CLOSE && r.turn.ClusterVersion < version.V6:
 		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, version.Require(r.turn.ClusterVersion, version.V6, "a closure").Error()))
+	case request.Terms.GetMatchAnyRegion() && r.turn.ClusterVersion < version.V6:
+		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, version.Require(r.turn.ClusterVersion, version.V6, "match_any_region").Error()))
 	case !request.IsWrite() && r.countPending() >= maxPendingCallsForReads,
 		!isPriority && request.IsFreezeChange() && (r.admission.activeFreezeCount >= maxActiveFreezes || r.countPending() >= maxPendingCallsForReads),
 		!isPriority && !r.admission.admitRequest(request.Client, r.countPending()) && !r.admission.isWriteLoadLight(request, r.countPending()):

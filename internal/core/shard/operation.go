@@ -149,6 +149,9 @@ func (l *Leader) replyToCaller(operation *call.Operation, response *wire.Respons
 		return
 	}
 	response.CrossRegion = response.CrossRegion || operation.CrossRegion
+	if operation.IsRedirected && response.DecidedId == "" {
+		response.DecidedId = operation.PaymentId
+	}
 	if len(operation.Token) > 0 && !operation.IsWrite() {
 		response.RestoreCount = l.turn.Cluster.CountRestores()
 	}

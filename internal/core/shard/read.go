@@ -110,6 +110,10 @@ func (l *Leader) replyWithAccount(operation *call.Operation) {
 }
 
 func (l *Leader) servePaymentLookup(operation *call.Operation) {
+	if operation.Terms.NeedsPrefix() {
+		l.lookUpAnyPrefix(operation)
+		return
+	}
 	if l.turn.GetOwner(operation.PaymentId) != l.turn.Region {
 		l.serveForeignID(operation)
 		return

@@ -36,6 +36,7 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 		l.proposeHint(operation)
 	case operation.Replay != nil:
 		l.serveReplay(operation)
+	case operation.Terms.NeedsPrefix() && l.selectPrefix(operation):
 	case l.turn.GetOwner(operation.GetWriteID()) != l.turn.Region:
 		l.serveForeignID(operation)
 	case l.answerInheritedOpening(operation):
@@ -64,7 +65,7 @@ func (l *Leader) buildWrite(operation *call.Operation) *ledger.Write {
 	*write = ledger.Write{Payees: operation.ResolvedPayees, OriginalAmount: operation.OriginalAmount, Posting: postings.Posting{
 		Amount: operation.Amount, LocalOnly: operation.LocalOnly, Annotation: operation.Terms.GetAnnotation(),
 		AccountID:   append(write.AccountID[:0], operation.Account...),
-		PaymentName: postings.NewName(l.nameBuffer), Author: l.buildAuthor(operation),
+		PaymentName: postings.NewName(l.nameBuffer), Author: l.buildAuthor(operation), MatchAnyRegion: operation.Terms.GetMatchAnyRegion(),
 	}}
 	l.detailBuffer = l.detailBuffer[:0]
 	switch operation.Operation {
@@ -193,6 +194,10 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 		}
 		return
 	}
+	if result.Outcome == ledger.Matched {
+		l.finishMatchedWrite(operation, int(result.MatchedRegion))
+		return
+	}
 	if result.Outcome == ledger.Retiring {
 		operation.BlockState = call.Unblocked
 		l.borrower.DequeueDebit(operation)
@@ -271,7 +276,11 @@ func raiseTokenTimestamp(response *wire.Response, timestamp cut.Timestamp) {
 }
 
 func (l *Leader) replyConflict(operation *call.Operation) {
-	l.reply.SendFailure(operation, wire.Code_CONFLICT, "id %q was already used with another body", operation.GetWriteID())
+	scope := ""
+	if operation.Terms.GetMatchAnyRegion() {
+		scope = ", under this prefix or with match_any_region under another"
+	}
+	l.reply.SendFailure(operation, wire.Code_CONFLICT, "id %q was already used with another body%s", operation.GetWriteID(), scope)
 }
 
 // replyFromHistory reports whether it has taken over operation, which it does unless findOutcome is sure to find no answer.
@@ -300,6 +309,9 @@ func (l *Leader) findOutcome(operation *call.Operation) (*wire.Response, error) 
 	response := &wire.Response{Reason: record.Refusal, Origin: uint32(record.Origin), Timestamp: record.Timestamp, HoldDeadline: record.GetAgreedDeadline()}
 	if response.TokenName, _ = postings.DecodeAuthor(record.Author); operation.Operation == wire.Operation_GET_PAYMENT {
 		response.Payment = l.reader.DescribePayment(&record)
+		if response.Payment.DuplicateOf, err = l.reader.FindOriginalID(&record); err != nil {
+			return nil, err
+		}
 	} else if !record.HasSameBody(&l.buildWrite(operation).Posting) ||
 		(operation.Replay != nil && record.IsRefused() != (operation.Replay.Reason != pb.Reason_none)) {
 		return wire.NewFailure(wire.Code_CONFLICT, ""), nil

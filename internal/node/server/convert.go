@@ -194,7 +194,9 @@ func (c *Converter) ConvertBatchGetAccounts(source *pb.BatchGetAccountsRequest, 
 // ConvertGetPayment converts to a GET_PAYMENT request.
 func (c *Converter) ConvertGetPayment(source *pb.GetPaymentRequest, target *wire.Request) error {
 	target.Operation = wire.Operation_GET_PAYMENT
-	target.Account, target.PaymentId = source.GetAccountId(), source.GetPaymentId()
+	if target.Account, target.PaymentId = source.GetAccountId(), source.GetPaymentId(); source.GetMatchAnyRegion() {
+		target.EnsureTerms().MatchAnyRegion = true
+	}
 	if err := c.validateID("account_id", target.Account); err != nil {
 		return err
 	}
@@ -245,8 +247,16 @@ func (c *Converter) validateWrite(source annotated, request *wire.Request) error
 	return convertCommonFields(source, request)
 }
 
-func (c *Converter) validatePayment(source annotated, request *wire.Request) error {
-	if err := c.validateWrite(source, request); err != nil {
+// validateRepeatableWrite is validateWrite for the writes that have match_any_region.
+func (c *Converter) validateRepeatableWrite(source repeatable, request *wire.Request) error {
+	if source.GetMatchAnyRegion() {
+		request.EnsureTerms().MatchAnyRegion = true
+	}
+	return c.validateWrite(source, request)
+}
+
+func (c *Converter) validatePayment(source repeatable, request *wire.Request) error {
+	if err := c.validateRepeatableWrite(source, request); err != nil {
 		return err
 	}
 	return validateAmount(request.Amount)

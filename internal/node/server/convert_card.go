@@ -93,11 +93,15 @@ func (c *Converter) ConvertCaptureHold(source *pb.CaptureHoldRequest, target *wi
 func (c *Converter) ConvertVoidHold(source *pb.VoidHoldRequest, target *wire.Request) error {
 	target.Operation, target.Terms = wire.Operation_VOID, &wire.Terms{RelatedId: source.GetHoldId(), AllowMissing: source.GetAllowMissing()}
 	target.Account, target.PaymentId = source.GetAccountId(), source.GetId()
-	if err := c.validateWrite(source, target); err != nil {
+	if err := c.validateRepeatableWrite(source, target); err != nil {
 		return err
 	}
 	if source.AllowMissing && source.Id == source.HoldId {
 		return newFieldError("id", source.Id, "the void's ID must differ from hold_id")
+	}
+	_, name := ids.Split(source.Id)
+	if _, holdName := ids.Split(source.HoldId); source.AllowMissing && source.MatchAnyRegion && name == holdName {
+		return newFieldError("id", source.Id, "with match_any_region, the void's name must differ from that in hold_id")
 	}
 	return c.validateRelatedID("hold_id", target)
 }
@@ -156,7 +160,7 @@ func (c *Converter) validateRelatedID(field string, request *wire.Request) error
 		return err
 	}
 	owner, _ := ids.Split(relatedID)
-	if region, _ := ids.Split(request.PaymentId); region != owner {
+	if region, _ := ids.Split(request.PaymentId); region != owner && !request.Terms.MatchAnyRegion {
 		return newFieldError("id", request.PaymentId, "expected the prefix %q, since that region owns %s %q", owner, field, relatedID)
 	}
 	return nil
@@ -167,6 +171,12 @@ type annotated interface {
 	GetReference() string
 	GetMetadata() map[string]string
 	GetDurability() pb.Durability
+}
+
+// repeatable is a request that a payment scheme may repeat to another region.
+type repeatable interface {
+	annotated
+	GetMatchAnyRegion() bool
 }
 
 // convertCommonFields validates the durability, reference and metadata of source, and stores them in target.

@@ -87,7 +87,7 @@ func (c *Converter) fillAccount(state *wire.AccountState, account *pb.Account) *
 // fillWriteResponse overwrites every field of result.
 func (c *Converter) fillWriteResponse(request *wire.Request, response *wire.Response, result *pb.WriteResponse) {
 	*result = pb.WriteResponse{
-		Id:               request.PaymentId,
+		Id:               cmp.Or(response.DecidedId, request.PaymentId),
 		Status:           pb.Status_confirmed,
 		Reason:           response.Reason,
 		ConsistencyToken: c.formatWriteToken(request, response),

@@ -133,7 +133,7 @@ const MaxUnlistedCount = 1 << 20
 
 // ConvertReplay converts to the request of the write, with its answer.
 func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request) error {
-	if err := c.ConvertOperation(source.GetRequest(), target); err != nil {
+	if err := c.ConvertOperation(source.GetDecidedRequest(), target); err != nil {
 		return err
 	}
 	if target.Terms != nil {
@@ -162,6 +162,8 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		target.Replay = &wire.Replay{IsUnanswered: true, ListsPeriodDigests: source.GetListsPeriodDigests(), ReplayedRegions: source.GetReplayedRegions()}
 		target.Replay.ShareForwarding = source.GetShareForwarding()
 		return nil
+	case answer.GetId() == "" && target.Terms.GetMatchAnyRegion():
+		return newFieldError("answer.id", "", "expected the ID in the answer, whose prefix match_any_region may have changed")
 	case answer.GetId() != "" && answer.Id != writeID:
 		return newFieldError("answer.id", answer.Id, "expected the request's ID %q", writeID)
 	case answer.GetStatus() != pb.Status_confirmed && (!isRefused || target.Operation == wire.Operation_OPEN):

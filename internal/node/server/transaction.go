@@ -39,7 +39,7 @@ func (c *Converter) ConvertCreateTransaction(source *pb.CreateTransactionRequest
 	if _, index := legs.SortPayers(list); index >= 0 {
 		return newLegError(index, "remainder_of", *list[index].RemainderOf, "a payer's amounts cannot depend on its own, directly or through other payers")
 	}
-	target.Account, target.Terms = list[0].From, &wire.Terms{Transaction: &pb.Transaction{Legs: list}}
+	target.Account, target.Terms = list[0].From, &wire.Terms{Transaction: &pb.Transaction{Legs: list}, MatchAnyRegion: source.MatchAnyRegion}
 	return convertCommonFields(source, target)
 }
 

@@ -47,6 +47,8 @@ type Write struct {
 	// ID is Account for an opening.
 	ID string `json:"id"`
 
+	// sentID is the ID in the line's request. With match_any_region, the prefix of ID may differ.
+	sentID    string
 	operation wire.Operation
 	payees    []*pb.Payee
 	// transaction is set for one, and whole for each result of its listParts.
@@ -211,11 +213,20 @@ func dropRejectedAttempts(writes []*Write) []*Write {
 
 // newWrite validates message, whose answer may be nil.
 func newWrite(cluster *config.Cluster, message *pb.AnsweredWrite) (*Write, error) {
-	answer, request := message.Answer, new(wire.Request)
-	if err := server.NewConverter(cluster, 0).ConvertReplay(message, request); err != nil {
+	answer, request, converter := message.Answer, new(wire.Request), server.NewConverter(cluster, 0)
+	if err := converter.ConvertReplay(message, request); err != nil {
 		return nil, err
 	}
+	sent := request
+	if request.Terms.GetMatchAnyRegion() {
+		sent = new(wire.Request)
+		if err := converter.ConvertOperation(message.Request, sent); err != nil {
+			return nil, err
+		}
+		message.Request = message.GetDecidedRequest()
+	}
 	write := &Write{
+		sentID:  cmp.Or(sent.PaymentId, sent.Account),
 		Account: request.Account, ID: cmp.Or(request.PaymentId, request.Account), operation: request.Operation, payees: request.Payees,
 		timestamp: request.Replay.GetTimestamp(), message: message, transaction: request.Terms.GetTransaction(),
 	}

@@ -78,7 +78,13 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 	r := &replayer{ctx: ctx, cluster: cluster, regions: regions, send: send, counts: report.Counts}
 	writes = dropRejectedAttempts(writes)
 	for _, write := range writes {
-		isListed[write.getKey()] = isListed[write.getKey()] || write.message.GetAnswer() != nil
+		if write.message.GetAnswer() != nil {
+			isListed[write.getKey()], isListed[write.getSentKey()] = true, true
+		}
+	}
+	writes, err := expandUnansweredFollowUps(cluster, regions, writes, isListed)
+	if err != nil {
+		return nil, err
 	}
 	for _, write := range writes {
 		switch {
@@ -160,7 +166,7 @@ func (r *replayer) findSurvivors(writes []*Write) (survivors []*Write, _ error) 
 			if err != nil {
 				return nil, err
 			}
-			survivor.File, survivor.Line, survivor.isLookedUp = write.File, write.Line, true
+			survivor.File, survivor.Line, survivor.sentID, survivor.isLookedUp = write.File, write.Line, write.sentID, true
 			survivors = append(survivors, survivor)
 		}
 	}
@@ -195,13 +201,15 @@ func (r *replayer) lookUpWrites(writes []*Write) (map[*Write]*pb.ReplayResult, e
 func listUnanswered(unanswered, survivors []*Write) (problems []Problem) {
 	messages, isListed := map[writeKey]string{}, map[writeKey]bool{}
 	for _, survivor := range survivors {
-		messages[survivor.getKey()] = survivedMessage
+		messages[survivor.getSentKey()] = survivedMessage
 	}
 	for _, write := range unanswered {
-		if !isListed[write.getKey()] {
-			problems = append(problems, Problem{write, Unanswered, cmp.Or(messages[write.getKey()], unansweredMessage)})
+		if !isListed[write.getSentKey()] {
+			sent := *write
+			sent.ID = write.getSentKey().id
+			problems = append(problems, Problem{&sent, Unanswered, cmp.Or(messages[write.getSentKey()], unansweredMessage)})
 		}
-		isListed[write.getKey()] = true
+		isListed[write.getSentKey()] = true
 	}
 	return problems
 }

@@ -74,6 +74,7 @@ type Checker struct {
 	audits         []auditRecord
 	healthyPeriods []period
 	finalBalances  map[AccountIndex][]finalBalance
+	messages       []*Message
 	// successors is indexed by retired region.
 	successors map[int]int
 

@@ -71,7 +71,13 @@ func CompareRewoundFeed(rewound, reread []*pb.Payment, finalTime time.Time) erro
 		}
 	}
 	for _, change := range rewound {
-		if expected := remainder[change.GetChangeId()]; isCompared(change) && !proto.Equal(expected, change) {
+		expected := remainder[change.GetChangeId()]
+		if expected.GetKind() == pb.PaymentKind_duplicate {
+			// Of three copies, it may be either earlier one. CheckRepeats verifies it in each region.
+			expected = proto.CloneOf(expected)
+			expected.RelatedId = change.GetRelatedId()
+		}
+		if isCompared(change) && !proto.Equal(expected, change) {
 			return fmt.Errorf("after a rewind, a consumer has {%v}, and the feed has {%v}, or has it only once", change, expected)
 		}
 		delete(remainder, change.GetChangeId())

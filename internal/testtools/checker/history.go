@@ -62,6 +62,9 @@ func (c *Checker) RecordFeed(region int, changes []*pb.Payment) {
 	}
 	listed, expired := make(map[uint64]*pb.Payment, len(changes)), map[uint64]*pb.Payment{}
 	for _, change := range changes {
+		if change.GetKind() == pb.PaymentKind_duplicate && len(c.messages) > 0 {
+			continue // See CheckRepeats.
+		}
 		seen, id := listed, change.GetId()
 		if change.GetKind() == pb.PaymentKind_hold_expiry {
 			seen, id = expired, change.GetRelatedId()

@@ -37,7 +37,7 @@ func TestHealthyCluster(t *testing.T) {
 		a.us, a.eu = drivers[language].openClient(t, Command{Endpoints: path, Region: "us"}), drivers[language].openClient(t, Command{Endpoints: path, Region: "eu"})
 		for name, test := range map[string]func(*testing.T){
 			"outcomes": a.testOutcomes, "values": a.testValues, "cards": a.testCards, "accounts": a.testAccounts, "pages": a.testPages, "balances": a.testBalances,
-			"tokens": a.testTokens, "administration": a.testAdministration, "credentials": a.testCredentials, "tls": a.testTLS,
+			"tokens": a.testTokens, "administration": a.testAdministration, "credentials": a.testCredentials, "tls": a.testTLS, "repeats": a.testRepeats,
 		} {
 			t.Run(name, test)
 		}
@@ -116,6 +116,24 @@ func (a *apiTest) testCards(t *testing.T) {
 	require.NotEmpty(t, requireResponse[pb.ListRefundsResponse](t, a.eu, "ListRefunds", refunds).NextPageToken)
 	require.Len(t, requireItems[pb.Payment](t, a.eu, "ListRefunds", refunds), 3)
 	require.Equal(t, "910", a.eu.getBalance(t, payer))
+}
+
+// testRepeats sends a scheme's messages to both regions, each time with the local prefix.
+func (a *apiTest) testRepeats(t *testing.T) {
+	payer, payee := a.openAccount(t, "cardholder", 1000), a.openAccount(t, "merchant", 0)
+	hold := &pb.CreateHoldRequest{AccountId: payer, Id: "us.auth", To: payee, Amount: 100, Timeout: durationpb.New(time.Hour), MatchAnyRegion: true}
+	first := a.us.requireConfirmation(t, "CreateHold", hold)
+	lookup := &pb.GetPaymentRequest{AccountId: payer, PaymentId: "eu.auth", MatchAnyRegion: true}
+	require.Equal(t, "us.auth", requireResponse[pb.Payment](t, a.eu, "GetPayment", lookup).Id)
+	hold.Id = "eu.auth"
+	repeat := a.eu.requireConfirmation(t, "CreateHold", hold)
+	require.Equal(t, []any{"us.auth", first.Timestamp}, []any{repeat.Id, repeat.Timestamp})
+	capture := &pb.CaptureHoldRequest{AccountId: payer, HoldId: "eu.auth", Id: "eu.bill", Amount: 101, MatchAnyRegion: true}
+	refusal := a.eu.requireError(t, "refused", "CaptureHold", capture)
+	require.Equal(t, []string{"us.bill", "amount_exceeds_hold"}, []string{refusal.ID, refusal.Reason})
+	void := a.eu.requireConfirmation(t, "VoidHold", &pb.VoidHoldRequest{AccountId: payer, HoldId: "eu.auth", MatchAnyRegion: true})
+	require.Regexp(t, `^us\.`, void.Id)
+	require.Equal(t, pb.HoldState_voided, requireResponse[pb.Hold](t, a.eu, "GetHold", &pb.GetHoldRequest{AccountId: payer, HoldId: "us.auth"}).State)
 }
 
 func (a *apiTest) testAccounts(t *testing.T) {

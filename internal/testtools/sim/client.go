@@ -32,6 +32,8 @@ type client struct {
 	payments       []*payment
 	readLatencies  []time.Duration
 	feedReaders    []*feedReader
+	// repeats is nil unless the traffic has messages with match_any_region.
+	repeats *repeatTraffic
 	// lastRetryTime is the latest time for which the retry of a payment was scheduled.
 	lastRetryTime time.Duration
 	// With drawsDurability, attemptCount selects the attempts with durability two_regions.

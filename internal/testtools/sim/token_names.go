@@ -68,7 +68,11 @@ func (s *simulation) authenticateReplay(request *wire.Request) {
 }
 
 func (s *simulation) checkTokenName(request *wire.Request, answer *pb.WriteResponse) {
-	r := s.tokenNames.writes[newTokenNameKey(request)]
+	key := newTokenNameKey(request)
+	if request.Terms.GetMatchAnyRegion() {
+		key.paymentID = answer.GetId()
+	}
+	r := s.tokenNames.writes[key]
 	if r == nil || !request.RecordsTokenName() {
 		return
 	}
@@ -90,7 +94,7 @@ func (s *simulation) checkFeedTokenNames(changes []*pb.Payment) {
 		record := s.tokenNames.writes[key]
 		// A restore reconstructs a lost opening without its balance and name. The replay completes it.
 		isPartial := s.hasRestoredRegion() && key.isOpening && change.TokenName == nil && change.GetAmount() == 0
-		if record == nil || record.answeredName == nil || isPartial {
+		if record == nil || record.answeredName == nil || isPartial || change.GetKind() == pb.PaymentKind_duplicate {
 			continue
 		}
 		if s.counters["sim_token_names"]++; change.GetTokenName() != *record.answeredName ||

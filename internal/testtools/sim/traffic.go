@@ -75,6 +75,9 @@ func newRandomTraffic(s *simulation) *randomTraffic {
 	t.card, t.exchange = addAccounts("card", cardAccountCount), addAccounts("exchange", exchangeAccountCount)
 	t.funders, t.payees = addAccounts("funder", funderAccountCount), addAccounts("payee", payeeAccountCount)
 	t.closing = addAccounts("closing", closingAccountCount)
+	if s.options.Seed%repeatSeedInterval < repeatSeedCount && !s.options.SkipsVerification {
+		s.client.repeats = &repeatTraffic{randomTraffic: t, accounts: addAccounts("scheme", schemeAccountCount)}
+	}
 	t.busy, t.late = addAccounts("busy", busyCount), addAccounts("late", lateAccountCount)
 	if s.operator.addition != nil {
 		t.planAddedAccounts(s.operator.addition)
@@ -148,6 +151,7 @@ func (t *randomTraffic) startLoad() {
 	feed.books.sendReads()
 	t.sendBurst()
 	t.sendPayeeBurst()
+	t.s.client.repeats.startMessages()
 }
 
 func (t *randomTraffic) sendBurst() {

@@ -113,6 +113,7 @@ func (s *simulation) verifyCluster() {
 	s.counters["sim_split_milliseconds_after_heal"] += uint64(s.operator.split.waitUntilFinished().Milliseconds())
 	s.operator.retirement.waitUntilFinished()
 	s.requireTimelyConvergence()
+	s.client.repeats.verifyMessages()
 	expected := s.resolveOutcomes()
 	if len(s.client.feedReaders) > 0 && s.client.feedReaders[0].recordForwardings() {
 		expected = s.waitForConvergence()

@@ -31,6 +31,7 @@ const (
 	flagOpensFrozen
 	flagCrossRegion
 	flagTransaction
+	flagMatchAnyRegion
 	flagLimit
 )
 
@@ -45,7 +46,7 @@ func (p *Posting) getFlags() postingFlags {
 	return selectFlag(flagLocalOnly, p.LocalOnly) | selectFlag(flagRefusal, p.IsRefused()) | selectFlag(flagAccountID, len(p.AccountID) > 0) |
 		selectFlag(flagAnnotation, len(p.Annotation) > 0) | selectFlag(flagDerived, len(p.Derived) > 0) | selectFlag(flagRole, p.Role != 0) |
 		selectFlag(flagAuthor, len(p.Author) > 0) | selectFlag(flagOpensFrozen, p.OpensFrozen) | selectFlag(flagCrossRegion, p.CrossRegion) |
-		selectFlag(flagTransaction, len(p.Transaction) > 0)
+		selectFlag(flagTransaction, len(p.Transaction) > 0) | selectFlag(flagMatchAnyRegion, p.MatchAnyRegion)
 }
 
 // getAliasedFlag returns the one flag above the first byte that the short form can express for p.

@@ -71,6 +71,8 @@ type Posting struct {
 	OpensFrozen bool
 	// CrossRegion marks a write that waited for another region. It is not part of the body. Cluster version 5.
 	CrossRegion bool
+	// MatchAnyRegion marks a write whose name identifies it under every prefix. It is not part of the body. Cluster version 6.
+	MatchAnyRegion bool
 	// Role is set on the postings that result from a restore.
 	Role RepairRole
 	// Refusal is set on a refused payment, which has no effect and no Account.
@@ -162,7 +164,7 @@ func (p *Posting) ReadFields(reader *codec.Reader, hasTimestamp bool) {
 		flags = p.readFlags(reader)
 	}
 	p.LocalOnly, p.OpensFrozen, p.CrossRegion = flags&flagLocalOnly != 0, flags&flagOpensFrozen != 0, flags&flagCrossRegion != 0
-	if flags&flagRefusal != 0 {
+	if p.MatchAnyRegion = flags&flagMatchAnyRegion != 0; flags&flagRefusal != 0 {
 		p.Refusal = ReadReason(reader)
 	}
 	if flags&flagAccountID != 0 {

@@ -113,6 +113,15 @@ func hasSameLegs(first, second []byte) bool {
 	return len(firstAmounts) == 0 || len(secondAmounts) == 0 || bytes.Equal(firstAmounts, secondAmounts)
 }
 
+// omitOutcome returns the start of a Posting.Transaction, which hasSameLegs takes for one without amounts.
+func omitOutcome(transaction []byte) []byte {
+	if len(transaction) == 0 {
+		return nil
+	}
+	reader := codec.NewReader(transaction[1:])
+	return append(codec.AppendBytes([]byte{0}, reader.ReadBytes()), 0)
+}
+
 // TransactionRecord is a part or a credit of a confirmed transaction, without its Account.
 type TransactionRecord struct {
 	Posting
@@ -134,7 +143,7 @@ func (p *Posting) ListTransactionRecords(transaction *pb.Transaction, timestamp 
 		payees, sum := legs.ListPayees(transaction.Legs, leg.From)
 		part := TransactionRecord{OwnerID: leg.From, PayerID: leg.From, Currency: money.PackCurrency(leg.Currency), Posting: Posting{
 			Kind: KindDebit, LocalOnly: p.LocalOnly, Timestamp: timestamp, Amount: sum, PaymentName: p.PaymentName,
-			Detail: AppendPayeeList(nil, payees), Annotation: p.Annotation, Transaction: delivered,
+			Detail: AppendPayeeList(nil, payees), Annotation: p.Annotation, Transaction: delivered, MatchAnyRegion: p.MatchAnyRegion,
 		}}
 		if len(parts) == 0 {
 			part.Transaction = append([]byte{byte(flags)}, p.Transaction[1:]...)
@@ -144,7 +153,7 @@ func (p *Posting) ListTransactionRecords(transaction *pb.Transaction, timestamp 
 		parts = append(parts, part)
 		for _, payee := range payees {
 			credit := TransactionRecord{part.NewCredit([]byte(leg.From), timestamp), payee.To, leg.From, part.Currency}
-			credit.Amount, credit.LocalOnly, credit.Transaction = payee.Amount, p.LocalOnly, delivered
+			credit.Amount, credit.LocalOnly, credit.MatchAnyRegion, credit.Transaction = payee.Amount, p.LocalOnly, p.MatchAnyRegion, delivered
 			credits = append(credits, credit)
 		}
 	}

@@ -33,6 +33,8 @@ type Operation struct {
 	WorkingSet *archive.WorkingSet
 	// CrossRegion means that the operation has waited for another region.
 	CrossRegion bool
+	// IsRedirected means that Request is a copy of the caller's, with another prefix.
+	IsRedirected bool
 	// WaitedMs is that of the wire.Call.
 	WaitedMs uint32
 

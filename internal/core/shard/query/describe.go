@@ -130,7 +130,9 @@ func (r *Reader) describePaymentIn(payment *pb.Payment, record *postings.Record)
 	} else if record.IsForwarding() {
 		payment.RelatedId = payment.Reference
 	}
-	payment.Transaction = record.DecodeTransaction()
+	if payment.Transaction = record.DecodeTransaction(); record.MatchAnyRegion {
+		payment.MatchAnyRegion = new(true)
+	}
 	if record.IsRefused() {
 		payment.Status, payment.AccountId, payment.AmountLimit = pb.Status_refused, string(record.AccountID), record.GetAmountLimit()
 		return payment
@@ -170,7 +172,8 @@ func (r *Reader) describePaymentIn(payment *pb.Payment, record *postings.Record)
 	return payment
 }
 
-func (r *Reader) describeEntry(record *postings.Record) *pb.Entry {
+// describeEntry may fail with an archive.Miss.
+func (r *Reader) describeEntry(record *postings.Record) (_ *pb.Entry, err error) {
 	entry := &pb.Entry{
 		PaymentId: r.getPaymentID(record), Amount: record.GetBalanceChange(), Time: describeTime(record.Timestamp),
 		Kind: paymentKinds[record.GetSource()], Payees: record.GetPayees(), RelatedId: r.formatID(record, record.GetRelatedName()),
@@ -185,7 +188,8 @@ func (r *Reader) describeEntry(record *postings.Record) *pb.Entry {
 	} else if len(entry.Payees) == 1 {
 		entry.Counterparty = entry.Payees[0].To
 	}
-	return entry
+	entry.DuplicateOf, err = r.FindOriginalID(record)
+	return entry, err
 }
 
 func omitZero(amount int64) *int64 {

@@ -28,8 +28,10 @@ const (
 type feedScan struct {
 	page *wire.FeedPage
 	// position is that of the next arrival, and endIndex the index at which the scan stops.
-	position       feedPosition
-	endIndex       uint64
+	position feedPosition
+	endIndex uint64
+	// listedCount is the number of changes of that arrival that precede position.
+	listedCount    uint64
 	remainingBytes int
 	// remainingCount is the number of payments that the page has room for.
 	remainingCount int
@@ -58,16 +60,26 @@ func (s *feedScan) encodePayment(payment *pb.Payment) []byte {
 	return encoded
 }
 
+// addArrival stays within the arrival if the page has no room for its duplicates.
 func (s *feedScan) addArrival(arrival feedArrival) {
-	if arrival.payment != nil && arrival.timestamp >= s.startTimestamp {
-		s.page.Payments, s.page.Positions = append(s.page.Payments, arrival.payment), append(s.page.Positions, s.position)
-		s.remainingCount, s.remainingBytes = s.remainingCount-1, s.remainingBytes-len(arrival.payment)
+	start := s.position ^ s.listedCount
+	for change, number := &arrival, uint64(0); change != nil; change, number = change.duplicate, number+1 {
+		switch {
+		case number < s.listedCount:
+		case !s.hasRoom():
+			s.position, s.listedCount = start^number, number
+			return
+		case change.payment != nil && change.timestamp >= s.startTimestamp:
+			s.page.Payments, s.page.Positions = append(s.page.Payments, change.payment), append(s.page.Positions, start^number)
+			s.remainingCount, s.remainingBytes = s.remainingCount-1, s.remainingBytes-len(change.payment)
+		}
 	}
-	s.position = arrival.nextPosition
+	s.position, s.listedCount = arrival.nextPosition, 0
 }
 
 // feedPosition is an index into a shard's arrival log, above a checksum of the arrival before it. The checksum
 // exposes a cursor from before the region was restored or rebuilt, which would otherwise skip or repeat payments.
+// Between the changes of one arrival, which only duplicates cause, the checksum is XORed with the number of those that precede the position.
 type feedPosition = uint64
 
 const (
@@ -143,9 +155,15 @@ func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
 	if err != nil {
 		return nil, err
 	}
+	var listedCount uint64
 	if operation.PageSize > 0 && !skipsToStart && position != operation.PageStart {
-		r.reply.SendFailure(operation, wire.Code_RESTORED, "the history of shard %d has been replaced since cursor was issued", r.shard)
-		return nil, nil
+		listedCount, position = position^operation.PageStart, operation.PageStart
+		if isValid, err := r.mayHaveDuplicates(index, listedCount); err != nil {
+			return nil, err
+		} else if !isValid {
+			r.reply.SendFailure(operation, wire.Code_RESTORED, "the history of shard %d has been replaced since cursor was issued", r.shard)
+			return nil, nil
+		}
 	}
 	// A token promises that the client's payments are listed, which netted ones are not yet.
 	for origin, timestamp := range operation.Token[:min(len(operation.Token), r.turn.RegionCount)] {
@@ -158,7 +176,7 @@ func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
 	partition := operation.Position.GetFeedPartition().Decode()
 	firstShard, lastShard := partition.GetRanges(r.turn.ShardCount)
 	return &feedScan{
-		page: &wire.FeedPage{HasMore: endIndex < arrivalCount || isIncomplete}, position: position, endIndex: endIndex,
+		page: &wire.FeedPage{HasMore: endIndex < arrivalCount || isIncomplete}, position: position, listedCount: listedCount, endIndex: endIndex,
 		remainingBytes: wire.MaxPageBytes / (lastShard - firstShard + 1), remainingCount: int(operation.PageSize),
 		startTimestamp: startTimestamp, endTimestamp: r.ledger.History.FindFinalTimestamp(endIndex), isWhole: partition.Count <= 1, hashes: partition.GetHashes(),
 	}, nil
@@ -218,6 +236,11 @@ func (r *Reader) addFeedBatch(scan *feedScan, batch []postings.Record) error {
 		arrival := feedArrival{timestamp: record.Timestamp, nextPosition: newFeedPosition(arrivalIndex+1, record)}
 		if isListed[index] && (scan.isWhole || scan.hashes.Contains(xxhash.Sum64(accountIDs[index]))) {
 			arrival.payment = scan.encodePayment(r.describePaymentIn(&scan.payment, record))
+		}
+		if record.MayHaveDuplicate() {
+			if err := r.addDuplicates(scan, &arrival, record); err != nil {
+				return err
+			}
 		}
 		if scan.isWhole {
 			r.feedCache.addArrival(arrivalIndex, arrival, feedCacheSize/r.turn.ShardCount)

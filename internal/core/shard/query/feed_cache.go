@@ -10,7 +10,7 @@ const (
 	// feedCacheSize is divided among the shards. It holds about a second of the feed at 100,000 payments/s.
 	feedCacheSize = 32 << 20
 	// cachedArrivalOverhead is the size of a feedArrival, with the spare capacity of its slice.
-	cachedArrivalOverhead = 80
+	cachedArrivalOverhead = 96
 	// feedCacheLifetime is how long the cache outlasts its last reader.
 	feedCacheLifetime = 10 * time.Second
 )
@@ -22,6 +22,15 @@ type feedArrival struct {
 	timestamp cut.Timestamp
 	// nextPosition is the position after the arrival.
 	nextPosition feedPosition
+	// duplicate is the next change of the same arrival, or nil. It has no nextPosition.
+	duplicate *feedArrival
+}
+
+func (a *feedArrival) getSize() int {
+	if a == nil {
+		return 0
+	}
+	return cachedArrivalOverhead + len(a.payment) + a.duplicate.getSize()
 }
 
 // feedCache keeps the last arrivals that the foremost reader has read, so that each further reader costs a copy (journal/feed-readers.md).
@@ -48,9 +57,9 @@ func (c *feedCache) addArrival(index uint64, arrival feedArrival, sizeLimit int)
 	if index > c.firstIndex+uint64(len(c.arrivals)) {
 		c.firstIndex, c.arrivals, c.size = index, nil, 0
 	}
-	c.arrivals, c.size = append(c.arrivals, arrival), c.size+cachedArrivalOverhead+len(arrival.payment)
+	c.arrivals, c.size = append(c.arrivals, arrival), c.size+arrival.getSize()
 	for c.size > sizeLimit {
-		c.size -= cachedArrivalOverhead + len(c.arrivals[0].payment)
+		c.size -= c.arrivals[0].getSize()
 		c.arrivals[0], c.arrivals = feedArrival{}, c.arrivals[1:]
 		c.firstIndex++
 	}

@@ -211,7 +211,10 @@ func (r *Reader) continueEntries(operation *call.Operation, scan *entryScan) (ha
 			break
 		}
 		if record.IsEntry() {
-			entry := r.describeEntry(record)
+			entry, err := r.describeEntry(record)
+			if err != nil {
+				return false, err
+			}
 			scan.entries, scan.byteCount = append(scan.entries, entry), scan.byteCount+entry.SizeVT()
 		}
 		if operation.NewestFirst {

@@ -51,19 +51,19 @@ func (r *Reader) StartStatement(operation *call.Operation) {
 		query.Limit = int(operation.PageSize) + 1
 	}
 	statement := runningStatement{r.ledger.Listings.StartStatement(query, &r.summaries), operation, requested}
-	r.schedulePage(operation, func() (bool, error) {
-		isDone, err := statement.RunStep(statementStepSize)
-		if isDone {
-			r.reply(operation, &wire.Response{Statement: r.describeStatement(statement, int(operation.PageSize))})
+	isDone := false
+	r.schedulePage(operation, func() (_ bool, err error) {
+		if !isDone {
+			isDone, err = statement.RunStep(statementStepSize)
 		}
-		return !isDone, err
+		if isDone && err == nil {
+			err = r.replyWithStatement(statement, int(operation.PageSize))
+		}
+		return !isDone || err != nil, err
 	}, func() bool {
 		// The last settled record starts the next page.
 		entryCount := statement.CountSettledRecords() - 1
-		if entryCount > 0 {
-			r.reply(operation, &wire.Response{Statement: r.describeStatement(statement, entryCount)})
-		}
-		return entryCount > 0
+		return entryCount > 0 && r.replyWithStatement(statement, entryCount) == nil
 	})
 }
 
@@ -80,7 +80,8 @@ func (r *Reader) fixPeriod(key postings.AccountKey, requested *wire.StatementQue
 	return query
 }
 
-func (r *Reader) describeStatement(statement runningStatement, maxEntryCount int) *wire.StatementPage {
+// replyWithStatement sends nothing if it fails.
+func (r *Reader) replyWithStatement(statement runningStatement, maxEntryCount int) error {
 	accountID, query := statement.operation.Account, statement.query
 	key, _ := r.ledger.Accounts.FindAccount([]byte(accountID))
 	page := &wire.StatementPage{Statement: &pb.Statement{
@@ -100,7 +101,10 @@ func (r *Reader) describeStatement(statement runningStatement, maxEntryCount int
 			}
 			break
 		}
-		entry := r.describeEntry(record)
+		entry, err := r.describeEntry(record)
+		if err != nil {
+			return err
+		}
 		if statement.operation.NewestFirst {
 			entry.Balance, balance = new(balance.String()), balance.AddAmount(-entry.Amount)
 		} else {
@@ -112,5 +116,6 @@ func (r *Reader) describeStatement(statement runningStatement, maxEntryCount int
 		}
 		page.Statement.Entries, byteCount = append(page.Statement.Entries, entry), byteCount+entry.SizeVT()
 	}
-	return page
+	r.reply(statement.operation, &wire.Response{Statement: page})
+	return nil
 }

@@ -10,7 +10,7 @@ import {describeConfirmation, listLegDetails} from './transaction.js';
 /**
  * @typedef {import('./rows.js').Annotated & {id: string, status: string, reason: string, account_id: string, kind: string, amount: string,
  *   payees: import('./rows.js').Payee[], time: string, related_id: string, currency: string, released: string, excess?: string,
- *   amount_limit?: string, token_name?: string, successor?: string, transaction?: import('./transaction.js').Transaction}} Payment
+ *   amount_limit?: string, token_name?: string, successor?: string, duplicate_of?: string, transaction?: import('./transaction.js').Transaction}} Payment
  */
 
 const maxRefundCount = 1000;
@@ -91,6 +91,9 @@ function setMessage(text, className) {
 async function describeAbsence(payerId, paymentId, apiPrefix) {
   const isPayerMissing = await callApi(getAccountPath(apiPrefix, payerId)).then(() => false, (error) => hasStatus(error, 404));
   if (isPayerMissing) return `Account ${payerId} does not exist.`;
+  /** @type {Payment | null} */
+  const match = await callApi(`${getPaymentPath(apiPrefix, payerId, paymentId)}?match_any_region=true`).catch(() => null);
+  if (match) return `${payerId} has no payment ${paymentId}, but has ${match.id}, with the same name under another prefix.`;
   return `${payerId} has no payment ${paymentId}. A payment is found under the account that paid it, and a deposit under its own.`;
 }
 
@@ -152,6 +155,7 @@ function renderPayment(payment, {sentence, currency}, {summary, refunds}) {
     [payees.length > 1 ? 'payees' : 'payee', payees.length > 0 ? createElement('span', {}, ...listPayees(payees, currency)) : ''],
     [relatedName, relatedId && createPaymentLink(payment.kind === 'refund' ? payees[0].to : accountId, relatedId)],
     ['successor', payment.successor ? createAccountLink(payment.successor) : ''],
+    ['duplicate of', payment.duplicate_of ? createPaymentLink(accountId, payment.duplicate_of) : ''],
     ...listLegDetails(payment.transaction),
     ['released', formatUnlessZero(payment.released)], ['beyond the hold', formatUnlessZero(payment.excess)],
     ['reason', payment.reason], ['token', payment.token_name ?? ''], ['reference', createUserText(payment.reference)],

@@ -6,7 +6,7 @@ import {formatKind, formatMoney, formatTime} from './format.js';
 /** @typedef {import('./dom.js').Child} Child */
 /** @typedef {{to: string, amount: string}} Payee */
 /** @typedef {{reference?: string, metadata?: Record<string, string>}} Annotated */
-/** @typedef {Annotated & {payment_id: string, counterparty: string, amount: string, time: string, kind: string, payees: Payee[], related_id: string, balance?: string}} Entry */
+/** @typedef {Annotated & {payment_id: string, counterparty: string, amount: string, time: string, kind: string, payees: Payee[], related_id: string, duplicate_of?: string, balance?: string}} Entry */
 /** @typedef {Annotated & {id: string, account_id: string, to: string, currency: string, state: string, amount: string, captured: string, released: string, remaining: string, excess?: string, expire_time: string}} Hold */
 
 /** @type {(accountId: string) => HTMLElement} */
@@ -41,6 +41,7 @@ export function createEntryRow(entry, accountId, currency) {
   if (entry.kind !== 'opening') title.push(entry.kind === 'summary' ? entry.payment_id : createPaymentLink(payerId, entry.payment_id));
   // A refund goes to the payer of its original, and a capture comes from the account of its hold.
   if (entry.related_id) title.push(' of ', createPaymentLink(entry.kind === 'refund' ? payeeId : payerId, entry.related_id));
+  if (entry.duplicate_of) title.push(', a duplicate of ', createPaymentLink(accountId, entry.duplicate_of));
   /** @type {Child[]} */
   const details = [formatTime(entry.time)];
   if (entry.payees.length > 0) details.push(' to ', ...listPayees(entry.payees, currency));

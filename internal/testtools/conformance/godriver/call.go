@@ -85,7 +85,7 @@ func convertField(request proto.Message, name protoreflect.Name, value protorefl
 	default:
 		return map[protoreflect.Name]client.CallOption{
 			"local_only": client.WithLocalOnly(), "frozen": client.WithFrozen(), "keep_open": client.WithKeepOpen(),
-			"allow_excess": client.WithAllowExcess(), "allow_missing": client.WithAllowMissing(),
+			"allow_excess": client.WithAllowExcess(), "allow_missing": client.WithAllowMissing(), "match_any_region": client.WithMatchAnyRegion(),
 			"allow_pending_credits": client.WithAllowPendingCredits(), "consistency": client.WithSessionConsistency(),
 		}[name]
 	}

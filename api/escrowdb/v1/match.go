@@ -1,0 +1,58 @@
+package escrowdbv1
+
+import (
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// findRequestField returns the request in x and its field with the given name. The field is nil if there is none.
+func (x *Operation) findRequestField(name protoreflect.Name) (protoreflect.Message, protoreflect.FieldDescriptor) {
+	operation := x.ProtoReflect()
+	variant := operation.WhichOneof(operation.Descriptor().Oneofs().ByName("request"))
+	if variant == nil {
+		return nil, nil
+	}
+	request := operation.Get(variant).Message()
+	if !request.IsValid() {
+		request = operation.Mutable(variant).Message()
+	}
+	return request, variant.Message().Fields().ByName(name)
+}
+
+// GetMatchAnyRegion reports whether the request in x has match_any_region.
+func (x *Operation) GetMatchAnyRegion() bool {
+	request, field := x.findRequestField("match_any_region")
+	return field != nil && request.Get(field).Bool()
+}
+
+// SetMatchAnyRegion sets match_any_region in the request in x, and reports whether that has the field.
+func (x *Operation) SetMatchAnyRegion() bool {
+	request, field := x.findRequestField("match_any_region")
+	if field != nil {
+		request.Set(field, protoreflect.ValueOfBool(true))
+	}
+	return field != nil
+}
+
+// CloneWithPrefix returns a copy of the write x whose ID, and that of the hold or payment that it follows, have the prefix of region.
+func (x *Operation) CloneWithPrefix(region string) *Operation {
+	clone := proto.CloneOf(x)
+	for _, fieldName := range [...]protoreflect.Name{"id", "hold_id", "payment_id"} {
+		if request, field := clone.findRequestField(fieldName); field != nil {
+			if _, name, hasPrefix := strings.Cut(request.Get(field).String(), "."); hasPrefix {
+				request.Set(field, protoreflect.ValueOfString(region+"."+name))
+			}
+		}
+	}
+	return clone
+}
+
+// GetDecidedRequest returns the request that the answer is about. With match_any_region, that has the prefix of the answer's ID.
+func (x *AnsweredWrite) GetDecidedRequest() *Operation {
+	if region, _, hasPrefix := strings.Cut(x.GetAnswer().GetId(), "."); hasPrefix && x.GetRequest().GetMatchAnyRegion() {
+		return x.Request.CloneWithPrefix(region)
+	}
+	return x.GetRequest()
+}
