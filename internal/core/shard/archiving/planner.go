@@ -38,9 +38,10 @@ type Planner struct {
 
 	// proposed includes the commands that are not applied yet.
 	proposed history.ArchiveProgress
-	// followerIndex selects the uploader from the shard's placement.
-	followerIndex int
-	requestTimer  timing.Timer
+	// followerIndex selects the uploader from the shard's placement. isUploaderFixed keeps it for the current segment, and hasUploaderFailed for the term.
+	followerIndex                      int
+	isUploaderFixed, hasUploaderFailed bool
+	requestTimer                       timing.Timer
 	// replyDeadline is when another follower is asked. A follower pauses after twice that silence.
 	replyDeadline time.Duration
 	// uploads has each follower's last upload of the next segment. One enters the catalog once another node has read it.
@@ -106,8 +107,12 @@ func (p *Planner) Tick(replicatedOffset uint64) {
 
 func (p *Planner) requestUpload() {
 	placement := p.turn.Placement[p.turn.Region][p.ledger.GetShard()]
+	if !p.isUploaderFixed && !p.hasUploaderFailed {
+		p.followerIndex = selectUploader(placement, p.turn.Leaders[:p.turn.ShardCount], p.turn.Node, p.ledger.GetShard())
+		p.isUploaderFixed, p.replyDeadline = true, p.turn.Now+timing.ReplyTimeout
+	}
 	for p.turn.Now >= p.replyDeadline || placement[p.followerIndex%len(placement)] == p.turn.Node {
-		p.followerIndex, p.replyDeadline = p.followerIndex+1, p.turn.Now+timing.ReplyTimeout
+		p.followerIndex, p.replyDeadline, p.hasUploaderFailed = p.followerIndex+1, p.turn.Now+timing.ReplyTimeout, true
 	}
 	sendMessage(p.outbox, placement[p.followerIndex%len(placement)],
 		&wire.SegmentUpload{Shard: uint32(p.ledger.GetShard()), Number: uint64(p.proposed.UploadedCount)})
@@ -172,7 +177,7 @@ func (p *Planner) startCheck(uploader config.NodeID, objects *wire.SegmentObject
 func (p *Planner) proposeCatalog(objects *wire.SegmentObjects) {
 	open := p.proposer.OpenCommand()
 	open.Entry, p.requestTimer, p.uploads = ledger.AppendCatalog(open.Entry, objects), timing.Timer{}, nil
-	p.replyDeadline = p.turn.Now + timing.ReplyTimeout
+	p.replyDeadline, p.isUploaderFixed = p.turn.Now+timing.ReplyTimeout, false
 	p.proposed.UploadedCount++
 	p.turn.Counters["archive_segments_uploaded"]++
 }
