@@ -60,7 +60,11 @@ type NodeUsage struct {
 
 // NodeRates is derived from one node's counters. A share is 1 for one core.
 type NodeRates struct {
-	CPUShare   float64             `json:"cpu_share"`
+	CPUShare float64 `json:"cpu_share"`
+	// EventLoopShare is the share of the time in which the event loop ran a turn, or was preempted in one.
+	EventLoopShare float64 `json:"event_loop_share"`
+	// SyncShare is the share of the time in which a sync of the write-ahead log was in progress.
+	SyncShare  float64             `json:"sync_share"`
 	MachineUse MachineUse[float64] `json:"machine_use"`
 	// The next five describe the node's whole Linux machine. Packets are those of its busiest interface except loopback.
 	MachineCPUShare          float64 `json:"machine_cpu_share"`
@@ -100,6 +104,7 @@ func (u *NodeUsage) addSample(status *pb.NodeStatus, now time.Duration) {
 		CPUShare:   getRate(cpuCounter) / 1e6, MachineCPUShare: getRate("machine_cpu_microseconds") / 1e6,
 		StolenCPUShare: getRate("machine_stolen_microseconds") / 1e6, ContextSwitchesPerSecond: getRate("machine_context_switches"),
 		PacketsSentPerSecond: getRate("machine_packets_sent"), PacketsReceivedPerSecond: getRate("machine_packets_received"),
+		EventLoopShare: getRate("stage_turn_microseconds") / 1e6, SyncShare: getRate("stage_sync_microseconds") / 1e6,
 		SyncsPerSecond: getRate("syncs"), RoundsPerSecond: getRate("entries_proposed"), StageMeanMs: computeStageMeans(u.increases),
 		ApplyNanosecondsPerByte: computeRatio(getRate("apply_nanoseconds"), getRate("entry_bytes_applied")),
 		TickIntervalMs:          computeRatio(1000*float64(len(status.GetReplicas())), getRate("replica_ticks")),
@@ -122,10 +127,14 @@ func computeStageMeans(counters map[string]uint64) map[string]float64 {
 	return means
 }
 
-// UsageSummary holds the maximum CPU share and memory sizes over the nodes, and the mean CPU share.
+// UsageSummary holds maxima and means of NodeUsage over the nodes.
 type UsageSummary struct {
-	MeanNodeCPUShare      float64 `json:"mean_node_cpu_share"`
-	MaxNodeCPUShare       float64 `json:"max_node_cpu_share"`
+	MeanNodeCPUShare   float64 `json:"mean_node_cpu_share"`
+	MaxNodeCPUShare    float64 `json:"max_node_cpu_share"`
+	MeanEventLoopShare float64 `json:"mean_event_loop_share"`
+	MaxEventLoopShare  float64 `json:"max_event_loop_share"`
+	// MeanSyncMs is the mean over all syncs of all nodes.
+	MeanSyncMs            float64 `json:"mean_sync_ms"`
 	MaxFirstHeapBytes     uint64  `json:"max_first_heap_bytes"`
 	MaxLastHeapBytes      uint64  `json:"max_last_heap_bytes"`
 	MaxFirstResidentBytes uint64  `json:"max_first_resident_bytes"`
@@ -142,13 +151,18 @@ func (r *Report) addNodeUsage(monitor *statusMonitor, duration time.Duration) {
 	slices.SortFunc(r.PerNode, func(a, b NodeUsage) int { return cmp.Compare(b.CPUShare, a.CPUShare) })
 	r.assignLeaders(duration)
 	r.addRoles()
+	var syncShare, syncsPerSecond float64
 	for _, usage := range r.PerNode {
+		r.MeanEventLoopShare += usage.EventLoopShare / float64(len(r.PerNode))
+		r.MaxEventLoopShare = max(r.MaxEventLoopShare, usage.EventLoopShare)
+		syncShare, syncsPerSecond = syncShare+usage.SyncShare, syncsPerSecond+usage.SyncsPerSecond
 		r.MeanNodeCPUShare += usage.CPUShare / float64(len(r.PerNode))
 		r.MaxNodeCPUShare = max(r.MaxNodeCPUShare, usage.CPUShare)
 		r.MaxFirstHeapBytes, r.MaxLastHeapBytes = max(r.MaxFirstHeapBytes, usage.FirstHeapBytes), max(r.MaxLastHeapBytes, usage.LastHeapBytes)
 		r.MaxFirstResidentBytes = max(r.MaxFirstResidentBytes, usage.FirstResidentBytes)
 		r.MaxLastResidentBytes = max(r.MaxLastResidentBytes, usage.LastResidentBytes)
 	}
+	r.MeanSyncMs = 1000 * computeRatio(syncShare, syncsPerSecond)
 }
 
 // ConfigureGC paces the process's garbage collector unless GOGC or GOMEMLIMIT is set. The record is pointer-free and
