@@ -52,7 +52,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"ledger/netchange",
 		"ledger/postings",
 		"balancing cut pace stream storage lateness waitqueue walltime",
-		"annotation api api/escrowdb/v1 codec config fairqueue flatjson hostname ids jsonerror legs money protoscan spreadsheet servertiming slab rawio timing token version wire",
+		"annotation api api/escrowdb/v1 codec config fairqueue flatjson hostname ids jsonerror legs money protoscan spreadsheet servertiming prefetch slab rawio timing token version wire",
 	} {
 		for name := range strings.FieldsSeq(names) {
 			layers[name] = layer

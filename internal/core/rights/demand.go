@@ -2,12 +2,12 @@ package rights
 
 import (
 	"math"
-	"runtime"
 	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/base/prefetch"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -159,14 +159,15 @@ func (p *demandPolicy) processActivities() {
 
 // preloadSlots loads the slots that debits will read, in independent reads whose cache misses overlap.
 func (p *demandPolicy) preloadSlots(activities []ledger.Activity) {
-	var touched int
+	var loads prefetch.Batch
 	for index := range activities {
 		if account := activities[index].Account; activities[index].Change < 0 {
-			touched |= int(p.busy.sketch[hashAccount(account, sketchBits)].score) | *p.ordinaryReviews.getChain(account) |
-				int(p.travel.visits[hashAccount(account, visitSampleBits)].region)
+			prefetch.AddValue(&loads, &p.busy.sketch[hashAccount(account, sketchBits)].score)
+			prefetch.AddValue(&loads, p.ordinaryReviews.getChain(account))
+			prefetch.AddValue(&loads, &p.travel.visits[hashAccount(account, visitSampleBits)].expiryTime)
 		}
 	}
-	runtime.KeepAlive(touched)
+	loads.LoadValues()
 }
 
 func (p *demandPolicy) processActivity(activity *ledger.Activity) {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/base/prefetch"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
@@ -61,13 +62,20 @@ func (x *keyIndex) find(hash uint32, matches func(key postings.AccountKey) bool)
 	return 0, false
 }
 
-// loadHomeSlot returns the slot at which find starts.
-func (x *keyIndex) loadHomeSlot(hash uint32) uint64 {
+// loadHomeSlots loads the slots at which find starts for hashes.
+func (x *keyIndex) loadHomeSlots(hashes []uint32) {
+	var loads prefetch.Batch
+	for _, hash := range hashes {
+		x.addHomeSlot(&loads, hash)
+	}
+	loads.LoadValues()
+}
+
+func (x *keyIndex) addHomeSlot(loads *prefetch.Batch, hash uint32) {
 	tag := getKeyTag(hash)
 	if partition := x.getPartition(tag); partition.count > 0 {
-		return partition.slots[partition.getHomeIndex(tag)]
+		prefetch.AddValue(loads, &partition.slots[partition.getHomeIndex(tag)])
 	}
-	return 0
 }
 
 // reserveSlots sizes the unallocated partitions so that x is two thirds full with keyCount keys. It stops after the slots of about

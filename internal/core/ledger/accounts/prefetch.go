@@ -1,8 +1,7 @@
 package accounts
 
 import (
-	"runtime"
-
+	"woodhaven.example/escrowdb/internal/base/prefetch"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
@@ -14,15 +13,15 @@ const PrefetchBatchSize = 32
 
 // PrefetchAccounts loads the rows of records.
 func (t *Table) PrefetchAccounts(records []postings.Record) {
-	var touched uint64
+	var loads prefetch.Batch
 	for index := range records {
 		if key := records[index].Account; t.HasAccount(key) && t.stubCount == 0 {
-			touched |= t.getDenseRow(key)[0]
+			prefetch.AddValue(&loads, &t.getDenseRow(key)[0])
 		} else if t.HasAccount(key) {
-			touched |= t.getSparseRow(key)[0]
+			prefetch.AddValue(&loads, &t.getSparseRow(key)[0])
 		}
 	}
-	runtime.KeepAlive(touched)
+	loads.LoadValues()
 }
 
 // VisitPrefetched loads the accounts of records, and then calls visit with each until one fails.
@@ -67,48 +66,44 @@ func (p *Prefetcher) GetCandidateKey(index int) (postings.AccountKey, bool) {
 
 // Load loads the slots, then the rows, then the IDs of the gathered accounts, and empties p.
 func (p *Prefetcher) Load() {
-	lookups, touched := p.lookups[:p.count], uint64(0)
+	var loads prefetch.Batch
+	lookups := p.lookups[:p.count]
 	for _, lookup := range lookups {
-		touched |= lookup.table.keys.loadHomeSlot(lookup.hash)
+		lookup.table.keys.addHomeSlot(&loads, lookup.hash)
 	}
+	loads.LoadValues()
 	for index := range lookups {
 		lookup := &lookups[index]
 		lookup.key, lookup.found = lookup.table.keys.find(lookup.hash, func(postings.AccountKey) bool { return true })
-	}
-	for _, lookup := range lookups {
-		if lookup.found && lookup.table.stubCount == 0 {
-			touched |= lookup.table.getDenseRow(lookup.key)[0]
-		} else if lookup.found {
-			touched |= lookup.table.getSparseRow(lookup.key)[0]
-		}
-	}
-	for _, lookup := range lookups {
 		if lookup.found {
-			touched |= uint64(len(lookup.table.getID(lookup.key)))
+			prefetch.AddValue(&loads, &lookup.table.GetRow(lookup.key)[0])
 		}
 	}
-	runtime.KeepAlive(touched)
+	loads.LoadValues()
+	for _, lookup := range lookups {
+		if lookup.found && lookup.table.findStub(lookup.key) == nil {
+			prefetch.AddValue(&loads, &lookup.table.getStoredID(lookup.key, lookup.table.GetRow(lookup.key))[0])
+		}
+	}
+	loads.LoadValues()
 	p.count = 0
 }
 
 // PrefetchRows loads the rows of existing accounts.
 func (t *Table) PrefetchRows(keys []postings.AccountKey) {
-	var touched uint64
+	var loads prefetch.Batch
 	for _, key := range keys {
-		touched |= t.GetRow(key)[0]
+		prefetch.AddValue(&loads, &t.GetRow(key)[0])
 	}
-	runtime.KeepAlive(touched)
+	loads.LoadValues()
 }
 
 // PrefetchKeySlots loads what FindAccount needs for the IDs of up to PrefetchBatchSize accounts, from the key start on.
 func (t *Table) PrefetchKeySlots(start postings.AccountKey) {
 	var buffer [PrefetchBatchSize]uint32
-	hashes, touched := buffer[:min(len(buffer), t.CountAccountsFrom(start))], uint64(0)
+	hashes := buffer[:min(len(buffer), t.CountAccountsFrom(start))]
 	for index := range hashes {
 		hashes[index] = hashAccountID(t.getID(postings.NewAccountKey(start.GetOwner(), start.GetCounter()+index)))
 	}
-	for _, hash := range hashes {
-		touched |= t.keys.loadHomeSlot(hash)
-	}
-	runtime.KeepAlive(touched)
+	t.keys.loadHomeSlots(hashes)
 }

@@ -5,7 +5,6 @@ package accounts
 import (
 	"bytes"
 	"math"
-	"runtime"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/btree"
@@ -234,17 +233,14 @@ func (t *Table) RebuildKeys(limit int) (isComplete bool) {
 	var keys [PrefetchBatchSize]postings.AccountKey
 	var hashes [PrefetchBatchSize]uint32
 	for endCount := min(rowCount, t.keys.count+limit); t.keys.count < endCount; {
-		batchSize, touched := min(len(keys), rowCount-t.keys.count), uint64(0)
+		batchSize := min(len(keys), rowCount-t.keys.count)
 		for index := 0; index < batchSize; {
 			if key, _ := t.nextRebuilt.TakeNextKey(t); t.findStub(key) == nil {
 				keys[index], hashes[index] = key, hashAccountID(t.getID(key))
 				index++
 			}
 		}
-		for _, hash := range hashes[:batchSize] {
-			touched |= t.keys.loadHomeSlot(hash)
-		}
-		runtime.KeepAlive(touched)
+		t.keys.loadHomeSlots(hashes[:batchSize])
 		for index, hash := range hashes[:batchSize] {
 			t.keys.insert(hash, keys[index])
 		}

@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"unsafe"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/dchest/siphash"
 
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/base/prefetch"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
@@ -185,15 +185,16 @@ func (t *Table) PrefetchAccounts(accountIDs []string) {
 
 // loadBuckets reads the home bucket of each entry, and the start of the next one.
 func (t *Table) loadBuckets(entries []entry) {
-	var touched uint64
+	var loads prefetch.Batch
 	for index := range entries {
 		if p := &t.partitions[entries[index].partitionIndex]; p.entryCount > 0 {
 			homeIndex := p.getHomeIndex(entries[index].hash)
-			home := &p.buckets[homeIndex]
-			touched |= uint64(home.slotCount|p.buckets[p.getNextIndex(homeIndex)].slotCount) | home.hashes[slotsPerBucket-1]
+			prefetch.AddValue(&loads, &p.buckets[homeIndex].slotCount)
+			prefetch.AddValue(&loads, &p.buckets[homeIndex].hashes[slotsPerBucket-1])
+			prefetch.AddValue(&loads, &p.buckets[p.getNextIndex(homeIndex)].slotCount)
 		}
 	}
-	runtime.KeepAlive(touched)
+	loads.LoadValues()
 }
 
 // insertEntries adds entries. It omits those that t has, or that exceed maxClassCount.
