@@ -23,7 +23,12 @@ var runsAllAdditionLosses = flag.Bool("all-addition-losses", false, "lose the so
 
 // runAdditionSeeds runs test under load, with two regions before the addition.
 func runAdditionSeeds(t *testing.T, test func(r restoreRun, o *additionOperator), conditions ...func(*scenario) bool) {
-	runRestoreSeedsWith(t, Options{AddsRegion: true}, 0, func(r restoreRun) { test(r, r.operator.addition) },
+	runAdditionSeedsWith(t, Options{}, test, conditions...)
+}
+
+func runAdditionSeedsWith(t *testing.T, options Options, test func(r restoreRun, o *additionOperator), conditions ...func(*scenario) bool) {
+	options.AddsRegion = true
+	runRestoreSeedsWith(t, options, 0, func(r restoreRun) { test(r, r.operator.addition) },
 		append(conditions, func(s *scenario) bool { return len(s.topology.Regions) == 3 })...)
 }
 

@@ -54,7 +54,7 @@ func (t *repeatTraffic) sendFlow() {
 		t.scheduleFollowUp(transfer, write.NewFollowUp(0, pb.PaymentKind_refund, "", 1))
 	default:
 		timeout := time.Hour
-		if t.s.operator.retirement != nil { // The operator cannot void these holds, whose prefixes are not known yet.
+		if t.s.operator.retirement != nil || t.s.options.retiresLater { // The operator cannot void these holds, whose prefixes are not known yet.
 			timeout = 2 * time.Second
 		}
 		t.sendHoldFlow(checker.NewHold("", write.Account, write.Payee, t.drawAmount(), timeout))

@@ -159,7 +159,9 @@ func TestReplayGivesASuccessorTheLostWritesWithInheritedIDs(t *testing.T) {
 func TestRegionIsRetiredAfterASplit(t *testing.T) {
 	skipUnlessLongTestsFit(t)
 	t.Parallel()
-	runSplitSeeds(t, 0, func(r restoreRun, split *splitOperator) {
+	runRestoreSeedsWith(t, Options{SplitsShards: true, retiresLater: true}, 0, func(r restoreRun) {
+		split := r.operator.split
+		split.addNodes()
 		split.prepareSplit()
 		r.finishSplit(split)
 		r.runFor(time.Second) // The foreign rows become stubs.
@@ -169,10 +171,10 @@ func TestRegionIsRetiredAfterASplit(t *testing.T) {
 		r.startRetirementWithoutLoad(0, 1).waitUntilFinished()
 		r.requireConsistency()
 		r.operator.retirement.verifyRetirement()
-	})
+	}, hasFewShardsAndRegions)
 }
 
-// startRetirementWithoutLoad retires a region of a run that has drawn no retirement.
+// startRetirementWithoutLoad retires a region of a run that has drawn no retirement. It requires Options.retiresLater.
 func (r restoreRun) startRetirementWithoutLoad(region, successor int) *retirementOperator {
 	r.client.isLoading, r.options.RetiresRegion = false, true
 	r.client.waitForCalls()
@@ -190,8 +192,8 @@ func (r restoreRun) startRetirementWithoutLoad(region, successor int) *retiremen
 func TestAddedRegionSucceedsAnotherOnlyWithItsWholeHistory(t *testing.T) {
 	skipUnlessLongTestsFit(t)
 	t.Parallel()
-	runAdditionSeeds(t, func(r restoreRun, addition *additionOperator) {
-		f, name := retirementFixture{apiFixture{r.simulation, r.t}}, r.cluster.Regions[0].Name
+	runAdditionSeedsWith(t, Options{retiresLater: true}, func(r restoreRun, addition *additionOperator) {
+		f, name := retirementFixture{apiFixture(r)}, r.cluster.Regions[0].Name
 		writes := []string{
 			fmt.Sprintf(`create_account {id: "%s.early" currency: "USD"}`, name), fmt.Sprintf(`deposit {account_id: "%s.early" id: "%[1]s.1" amount: 5}`, name),
 		}
@@ -215,7 +217,7 @@ func TestAddedRegionSucceedsAnotherOnlyWithItsWholeHistory(t *testing.T) {
 func TestRegionIsAddedAfterARetirement(t *testing.T) {
 	skipUnlessLongTestsFit(t)
 	t.Parallel()
-	runAdditionSeeds(t, func(r restoreRun, addition *additionOperator) {
+	runAdditionSeedsWith(t, Options{retiresLater: true}, func(r restoreRun, addition *additionOperator) {
 		r.client.isLoading = false
 		r.client.waitForCalls()
 		o := r.startRetirementWithoutLoad(0, 1)
@@ -224,7 +226,7 @@ func TestRegionIsAddedAfterARetirement(t *testing.T) {
 		addition.startAddition()
 		addition.waitForState(config.RegionOpen)
 		r.runFor(time.Second)
-		apiFixture{simulation: r.simulation, t: r.t}.confirmWrites(addition.region, `create_account {id: "`+addition.settings.Name+`.first" currency: "USD"}`)
+		apiFixture(r).confirmWrites(addition.region, `create_account {id: "`+addition.settings.Name+`.first" currency: "USD"}`)
 		addition.waitUntilFinished()
 		r.requireConsistency()
 		o.verifyRetirement()

@@ -80,6 +80,8 @@ type Options struct {
 	Abort <-chan error
 	// SkipWitnessCheck is passed to every node. With the rollback fault it is a planted bug.
 	SkipWitnessCheck bool
+	// retiresLater announces to the traffic that a test calls startRetirementWithoutLoad.
+	retiresLater bool
 }
 
 // Result is the outcome of a run.
