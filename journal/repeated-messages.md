@@ -56,6 +56,7 @@ Half of the option's cost is four cache misses in the memtable. Prefetching them
 
 ## What failed
 
+A tombstone under a hold's own prefix refused it before the other prefixes were searched. So a region that had answered a repeat with the confirmed copy refused the next one. One of about 100 seeds with messages found that.
 The simulator's retirement waited forever for the new holds: its operator voids those of the retiring region, and a message's prefix is not known until the end. They expire in those runs.
 A change that kept copies in the archive's filter was reverted when no test caught its planted bug: only releases up to version 4 omitted other regions' payments there.
 The checker cannot tell whether a region had seen a refusal, since the feed has none. A scripted run covers that.

@@ -11,6 +11,9 @@ import (
 // The state machine decides this, and not the leader, so that an attempt that is in flight cannot take effect after a later one was
 // answered with another prefix.
 func (l *Ledger) answerRepeat(write *Write) (bool, error) {
+	if !write.MatchAnyRegion {
+		return false, nil
+	}
 	switch match, err := l.Index.FindMatch(&write.Posting, l.options.Region); {
 	case err != nil:
 		return false, err

@@ -35,6 +35,9 @@ func (l *Ledger) applyWrite(write *Write) error {
 			return l.addResult(Result{Outcome: Summarized}) // Only a retired region could have completed it.
 		}
 		if found && first.IsTombstone() && write.Kind == postings.KindHold {
+			if isAnswered, err := l.answerRepeat(write); isAnswered || err != nil {
+				return err
+			}
 			return l.postWrite(write, Result{Refusal: pb.Reason_hold_closed})
 		}
 		if found && first.IsPartial() && first.IsPartOf(&write.Posting) {

@@ -132,6 +132,8 @@ func TestReversalBeforeItsHoldStopsItInEveryRegion(t *testing.T) {
 	f.runFor(time.Second)
 	for region := range f.regions {
 		require.Equal(t, []string{"us.auth eu.auth hold_closed"}, f.listDuplicates(region))
+		// The confirmed copy outranks the tombstone, also under the tombstone's own prefix.
+		f.requireAnswer(region, `create_hold {account_id: "us.c" id: "@.auth" to: "sa.b" amount: 5 local_only: true}`, "us.auth")
 	}
 }
 
