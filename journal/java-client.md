@@ -1,5 +1,7 @@
 # The Java client
 
+The client has since changed from one primary gateway to [routes](clients.md#routes), which the measurements below precede.
+
 ## Problem
 
 Java services needed the rules that only the Go SDK had, which [docs/clients.md](../docs/clients.md) now states. The build may use only the JDK and Debian 12's libraries.

@@ -187,6 +187,12 @@ func (a *apiTest) testPages(t *testing.T) {
 		return len(changes) >= depositCount
 	})
 	require.Len(t, changes, depositCount)
+	var counts []int
+	for _, partition := range []string{"0/2", "1/2"} {
+		part := requireItems[pb.Payment](t, a.us, "ListChanges", &pb.ListChangesRequest{Partition: partition, PageSize: 500})
+		counts = append(counts, len(slices.DeleteFunc(part, func(change *pb.Payment) bool { return change.AccountId != account })))
+	}
+	require.ElementsMatch(t, []int{0, depositCount + 1}, counts, "the account's changes in each partition")
 }
 
 func (a *apiTest) testBalances(t *testing.T) {

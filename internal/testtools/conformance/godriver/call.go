@@ -195,7 +195,7 @@ func (c *openClient) listItems(ctx context.Context, request proto.Message, optio
 	case *pb.ListAccountsRequest:
 		return collectItems(flattenPages(c.IterateAccounts(ctx, r, options...), (*pb.ListAccountsResponse).GetAccounts))
 	case *pb.ListChangesRequest:
-		return collectItems(flattenPages(c.FollowChanges(ctx, r.Cursor, options...), (*pb.ListChangesResponse).GetChanges))
+		return collectItems(flattenPages(c.FollowChangesFrom(ctx, r, options...), (*pb.ListChangesResponse).GetChanges))
 	default:
 		return nil, fmt.Errorf("the driver has no iterator for %T", request)
 	}
