@@ -58,7 +58,7 @@ About one segment each way has data. The rest is the kernel's delayed acknowledg
 
 | Client | Processes | The client | `bench` |
 | --- | --- | --- | --- |
-| Go, before routes | 1 | 0.996, 0.997, 0.988 | 1.000, 0.995, 0.998 |
+| Go, with nodes that had no routes yet | 1 | 0.996, 0.997, 0.988 | 1.000, 0.995, 0.998 |
 | Java, one primary | 1 | 0.699, 1.000, 0.999 | The same runs |
 | TypeScript, one primary | 8 | 0.963, 1.000, 1.000 | 1.000, 0.999, 0.997 |
 | TypeScript, routes | 8 | 0.812, 0.931, 0.855, 0.888 | 0.997, 0.999, 1.000, 0.990 |
