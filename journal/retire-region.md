@@ -30,8 +30,15 @@ A restore of the retiring region returns it to draining, since a replay writes a
 The simulator's operator uses the command's planner, but also commits before the drain has ended and during partitions, aborts, restarts, and gives each change to one node. It found that a region which
 had not heard of the end answered stale reads of IDs that its successor had decided since. So a region answers nothing from the seal on, which it has committed before the successor can start.
 
+700 seeds with `--retire-region` and all faults, on four successive builds, found [a stall](bugs/sealed-region-stalls-on-net-change.md) and
+[an unrelated wrong answer](bugs/peer-lookup-misses-late-transaction-part.md). The last 160 ran with both fixes, and passed. A scripted run after a split found that the other half's holds, which stay in a
+shard's schedule until their deadlines, counted as open.
+
+On a dev cluster of three regions with 10,000 accounts and 500 payments per second, the command took about 3 s for a region that had drained before.
+
 ## Left open
 
 - [An ID in an archived segment from below cluster version 5](bugs/successor-misses-old-archived-id.md).
 - A region that is lost for good must be restored on temporary hosts before it can be retired.
+- The simulator has run 700 seeds, not the 10,000 that were asked for.
 - The pace of the drain is a constant, and has not been measured on one-core machines.
