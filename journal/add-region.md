@@ -56,8 +56,12 @@ The simulator's operator uses the command's planner, but also aborts, gives each
 
 It found an audit at a time that undid no posting. The backfill had arrived before the first cut that covered it, so the index from time to arrivals was wrong. The seed's header now raises the shard's clock.
 
+After that fix, 386 seeds with `--add-region` and all faults passed, on four successive commits. In 186 of them the region opened before the last fault had ended. The target of 10,000 seeds is open.
+
+After a retirement, an added region rejected writes until its backfill had ended, as a restored one does that lacks a retired region's postings. It now needs only the accounts, since it cannot yet be a successor.
+
 ## Left open
 
 - It has not run on real machines. A node that reopens a large shard is away for as long as in a rolling restart.
 - The seed always comes from the first member, even if another is nearer.
-- The simulator does not draw an addition in the same seed as a split or a retirement. The fault suite runs those in sequence.
+- No seed draws an addition together with a split or a retirement. Scripted runs and the fault suite have them in sequence.
