@@ -77,6 +77,8 @@ func (r *gatewayRoute) update(now time.Time) {
 	}
 	if !r.client.options.DisableLeaderRouting {
 		r.chooseRoute(primary, now)
+	} else {
+		r.updateRate(now)
 	}
 	// An idle client keeps its routes.
 	if primary != nil && r.isActive.Load() && (r.selector.routes.Load() == nil || r.operationCount.Load() > 0) {
@@ -128,11 +130,16 @@ func (r *gatewayRoute) adoptRoutes(names []string) {
 	r.selector.routes.Store(&routes)
 }
 
-// chooseRoute takes a usable gateway, or nil if it has none.
-func (r *gatewayRoute) chooseRoute(primary *node, now time.Time) {
+// updateRate starts a new count of operations after each ratePeriod.
+func (r *gatewayRoute) updateRate(now time.Time) {
 	if now.Sub(r.rateTime) >= ratePeriod {
 		r.rateTime, r.previousCount = now, r.operationCount.Swap(0)
 	}
+}
+
+// chooseRoute takes a usable gateway, or nil if it has none.
+func (r *gatewayRoute) chooseRoute(primary *node, now time.Time) {
+	r.updateRate(now)
 	operationCount := max(r.previousCount, r.operationCount.Load())
 	isAdvised, isFirstAnswer := r.isAdvised.Swap(false), primary != nil && !r.hasAnswer
 	r.hasAnswer = r.hasAnswer || isFirstAnswer
