@@ -1,6 +1,7 @@
 import type { DescMethod, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import { Caller, type RegionPin } from "./caller.js";
 import { validateEndpoints, type Endpoints } from "./endpoints.js";
+import { UnavailableError } from "./errors.js";
 import { Failover } from "./failover.js";
 import * as api from "./generated/escrowdb/v1/ledger_pb.js";
 import { mintId } from "./ids.js";
@@ -181,8 +182,11 @@ export class Client {
   }
 
   /** Returns one page of `followChanges`. */
-  listChanges(request: RequestOf<"listChanges"> = {}, options: CallOptions = {}): Promise<api.ListChangesResponse> {
-    return this.#callUnary(methods.listChanges, request, options, this.#pinHome());
+  async listChanges(request: RequestOf<"listChanges"> = {}, options: CallOptions = {}): Promise<api.ListChangesResponse> {
+    const { partition } = request;
+    const page = await this.#callUnary(methods.listChanges, request, options, this.#pinHome());
+    if (partition && page.partition === "") throw new UnavailableError("a node has ignored the partition, which needs cluster version 6");
+    return page;
   }
 
   /** Announces that an account will spend in a region, so that rights move there first. */
@@ -257,11 +261,11 @@ export class Client {
 
   /**
    * Yields the pages of the home region's change feed, empty ones included, until an error. To process each change once, store a page's
-   * `nextCursor` atomically with its effects. After a RestoredError, rewind as its `details.rewind` says.
+   * `nextCursor` atomically with its effects. If an error has `details.rewind`, discard the changes after its `time`, and follow its `cursor`.
    */
   async *followChanges(request: RequestOf<"listChanges"> = {}, options: CallOptions = {}): AsyncGenerator<api.ListChangesResponse> {
     for (let next: Record<string, unknown> = { ...request }; ; ) {
-      const page = await this.#callUnary(methods.listChanges, next, options, this.#pinHome());
+      const page = await this.listChanges(next, options);
       // While a region waits for missing history, hasMore is set and the cursor may stay the same.
       const isAtEnd = !page.hasMore || page.nextCursor === next.cursor;
       next = { ...next, cursor: page.nextCursor, startTime: undefined };

@@ -42,7 +42,8 @@ export class Failover implements RegionOwner {
   };
 
   reportFailure(region: Region): void {
-    region.scheduleStatus();
+    // Behind a proxy, a status names no other node. With round robin over two, it would also give every retry the node that has failed.
+    if (!region.isBehindProxy) region.scheduleStatus();
     this.#hasFailure ||= region === this.current;
   }
 

@@ -21,6 +21,8 @@ const MAX_ROUND_TRIP_MS = 500;
 /** A gateway sends nothing unasked, so one that is not serving gets a probe this often. */
 const RECOVERY_PROBE_INTERVAL_MS = 500;
 const MAX_BATCH_INTERVAL_MS = 20;
+/** On a gateway, a read waits up to this many batch intervals for a write with which it can share a message, as in timing.GetGatewayReadInterval. */
+const READ_INTERVAL_FACTOR = 12;
 
 /** What a node needs of its region. */
 export interface NodeOwner extends ChannelSettings {
@@ -63,8 +65,10 @@ export class Node {
   #silenceMs = 0;
   /** When the unanswered probe was sent. */
   #probeTime: number | undefined;
-  #nextSendTime = 0;
-  #isSendScheduled = false;
+  #lastSendTime = -Infinity;
+  /** When the scheduled message is due, or Infinity. */
+  #sendDueTime = Infinity;
+  #sendTimer: NodeJS.Timeout | undefined;
   #ticker: NodeJS.Timeout | undefined;
   #reconnectTimer: NodeJS.Timeout | undefined;
   #recoveryProbeTimer: NodeJS.Timeout | undefined;
@@ -113,6 +117,8 @@ export class Node {
   close(failure: AttemptError): void {
     const connection = this.#connection;
     clearInterval(this.#ticker);
+    clearTimeout(this.#sendTimer);
+    this.#sendDueTime = Infinity;
     clearTimeout(this.#reconnectTimer);
     clearTimeout(this.#recoveryProbeTimer);
     this.#connection = this.#ticker = this.#reconnectTimer = this.#probeTime = this.#minRoundTripMs = undefined;
@@ -217,19 +223,23 @@ export class Node {
 
   /** Waits for the end of this turn of the event loop, so that its calls share a message, and for the pace that the node asks for. */
   #scheduleSend(): void {
-    if (this.#isSendScheduled || !this.#operations.hasUnsent) return;
-    this.#isSendScheduled = true;
-    const delayMs = this.#nextSendTime - performance.now();
-    if (delayMs > 0) setTimeout(this.#sendOperations, delayMs);
+    if (!this.#operations.hasUnsent) return;
+    const factor = this.endpoint.gateway === true && !this.#operations.hasUnsentWrite ? READ_INTERVAL_FACTOR : 1;
+    const dueTime = this.#lastSendTime + Math.min((factor * this.advice.batchIntervalUs) / 1000, MAX_BATCH_INTERVAL_MS);
+    if (dueTime >= this.#sendDueTime) return;
+    clearTimeout(this.#sendTimer);
+    const delayMs = dueTime - performance.now();
+    this.#sendDueTime = delayMs > 0 ? dueTime : -Infinity;
+    if (delayMs > 0) this.#sendTimer = setTimeout(this.#sendOperations, delayMs);
     else setImmediate(this.#sendOperations);
   }
 
   readonly #sendOperations = (): void => {
     const now = performance.now();
-    this.#isSendScheduled = false;
+    this.#sendDueTime = Infinity;
     for (let batch; (batch = this.#operations.takeBatch(now)); ) {
       this.#connection?.stream.write(batch);
-      this.#nextSendTime = now + Math.min(this.advice.batchIntervalUs / 1000, MAX_BATCH_INTERVAL_MS);
+      this.#lastSendTime = now;
     }
   };
 

@@ -36,6 +36,10 @@ export class OperationQueue {
     return this.#unsentWrites.size + this.#unsentReads.size > 0;
   }
 
+  get hasUnsentWrite(): boolean {
+    return this.#unsentWrites.size > 0;
+  }
+
   get isEmpty(): boolean {
     return !this.hasUnsent && this.#sent.size === 0;
   }

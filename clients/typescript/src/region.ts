@@ -8,6 +8,8 @@ import { Routes } from "./routes.js";
 
 /** With two streams, a client can leave a node without a handshake. */
 const MIN_STREAM_COUNT = 2;
+/** A single address may be a load balancer's, where each connection can reach another node. So it takes this many entries of the ranking. */
+const SINGLE_ADDRESS_NODE_COUNT = 8;
 /** All clients of a node learn of new settings together, so each waits for up to this long for each of the node's streams. */
 const STATUS_DELAY_PER_STREAM_MS = 5;
 const MAX_STATUS_DELAY_MS = 10_000;
@@ -28,6 +30,8 @@ function isGateway(node: Node): boolean {
 export class Region implements NodeOwner {
   /** When a node last reported that the region takes writes, in the clock of `performance.now`. */
   availableTime = -Infinity;
+  /** A status has listed none of the client's addresses. */
+  isBehindProxy = false;
   /** The gateways precede the other nodes. */
   #ranking: Node[] = [];
   /** The gateways of the routes, and then as many of the ranking as MIN_STREAM_COUNT needs. */
@@ -48,7 +52,10 @@ export class Region implements NodeOwner {
     readonly revokedSerialNumbers: Set<string>,
     private readonly owner: RegionOwner,
   ) {
-    for (const endpoint of endpoints.regions[regionName]?.nodes ?? []) this.#addNode(endpoint);
+    const nodes = endpoints.regions[regionName]?.nodes ?? [];
+    for (const endpoint of nodes) {
+      for (let count = nodes.length === 1 ? SINGLE_ADDRESS_NODE_COUNT : 1; count > 0; count--) this.#addNode(endpoint);
+    }
     this.#selectNodes();
   }
 
@@ -135,6 +142,11 @@ export class Region implements NodeOwner {
     return node;
   }
 
+  #removeNode(node: Node, cause: string): void {
+    node.close(new AttemptError(node.endpoint.name, status.UNAVAILABLE, cause));
+    this.#ranking = this.#ranking.filter((other) => other !== node);
+  }
+
   /** Moves a node behind the others of its kind. */
   #demoteNode(node: Node): void {
     this.#ranking.sort((first, second) => Number(isGateway(second)) - Number(isGateway(first)) || Number(first === node) - Number(second === node));
@@ -177,8 +189,10 @@ export class Region implements NodeOwner {
 
   /** Ignores a list that has none of the client's addresses, since the client then reaches the region through a proxy or a tunnel. */
   #discoverNodes({ nodes }: NodeStatus): void {
-    const unlisted = new Map(this.#ranking.map((node) => [node.endpoint.grpc, node]));
-    if (!nodes.some((entry) => unlisted.has(entry.grpcAddress))) return;
+    const unlisted = new Map(this.#ranking.toReversed().map((node) => [node.endpoint.grpc, node]));
+    this.isBehindProxy = !nodes.some((entry) => unlisted.has(entry.grpcAddress));
+    if (this.isBehindProxy) return;
+    for (const duplicate of this.#ranking.filter((node) => unlisted.get(node.endpoint.grpc) !== node)) this.#removeNode(duplicate, "the address is no load balancer's");
     for (const { name, grpcAddress, gateway } of nodes) {
       const isProxied = this.#ranking.some((node) => node.endpoint.name === name && node.endpoint.grpc !== grpcAddress && !this.#listed.has(node));
       if (isProxied) continue;
@@ -187,10 +201,7 @@ export class Region implements NodeOwner {
     }
     // A node that has moved keeps serving at its old address until it restarts.
     for (const node of unlisted.values()) {
-      if (this.#listed.has(node) && !node.isResponsive) {
-        node.close(new AttemptError(node.endpoint.name, status.UNAVAILABLE, "the node has left the cluster"));
-        this.#ranking = this.#ranking.filter((other) => other !== node);
-      }
+      if (this.#listed.has(node) && !node.isResponsive) this.#removeNode(node, "the node has left the cluster");
     }
   }
 }

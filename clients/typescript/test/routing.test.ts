@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Client } from "@woodhaven/escrowdb";
 import { confirmWrite, openClient, ScriptedNode, waitUntil } from "./scripted-node.js";
 
@@ -24,6 +25,23 @@ test("concurrent calls share a message", async (context) => {
   const responses = await Promise.all(Array.from({ length: 100 }, () => client.deposit(DEPOSIT)));
   assert.equal(new Set(responses.map((response) => response.id)).size, 100);
   assert.equal(node.batches.length, 1);
+});
+
+test("a read waits for a write's message on a gateway with a batch interval", async (context) => {
+  const node = new ScriptedNode();
+  node.advice.batchIntervalUs = 2000;
+  node.handleOperation = (operation) => (operation.request.case === "deposit" ? confirmWrite(operation) : { case: "account", value: {} });
+  const client = await openClient(context, { us: [node] });
+  // A stall of this process can let the read's interval pass, so the test waits for one round without a stall.
+  await waitUntil(async () => {
+    await client.deposit(DEPOSIT);
+    const read = client.getAccount({ id: "us.a" });
+    await sleep(8);
+    await Promise.all([read, client.deposit(DEPOSIT)]);
+    return node.batches.at(-1)?.operations.length === 2;
+  });
+  await client.getAccount({ id: "us.a" });
+  assert.equal(node.batches.at(-1)?.operations.length, 1, "a read that no write follows");
 });
 
 test("blocked reads leave room for writes", async (context) => {

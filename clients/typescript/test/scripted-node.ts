@@ -24,7 +24,7 @@ export function newError(error: MessageInitShape<typeof OperationErrorSchema>): 
 export class ScriptedNode {
   /** Returns undefined to leave the operation unanswered. */
   handleOperation: (operation: Operation) => Response = confirmWrite;
-  advice: { notServing?: boolean } = {};
+  advice: { notServing?: boolean; batchIntervalUs?: number } = {};
   routes: string[] = [];
   status = create(NodeStatusSchema, { region: "us", ready: true, version: { clusterVersion: 6 } });
   isPaused = false;

@@ -6,6 +6,7 @@ import example.woodhaven.escrowdb.v1.Account;
 import example.woodhaven.escrowdb.v1.Consistency;
 import example.woodhaven.escrowdb.v1.ErrorCause;
 import example.woodhaven.escrowdb.v1.ErrorDetails;
+import example.woodhaven.escrowdb.v1.ListChangesResponse;
 import example.woodhaven.escrowdb.v1.Status;
 import example.woodhaven.escrowdb.v1.WriteResponse;
 import io.netty.channel.EventLoop;
@@ -174,6 +175,10 @@ final class Dispatcher {
 
   void handleResponse(Call<?> call, Link source, Message response) {
     if (call.hasEnded()) {
+      return;
+    }
+    if (response instanceof ListChangesResponse page && page.getPartition().isEmpty() && !Methods.getText(call.request, "partition").isEmpty()) {
+      failCall(call, call.newNoAnswerException(source.node.address + " ignored the partition, which needs cluster version 6"));
       return;
     }
     if (call.settings.pinnedRegion() != null) {

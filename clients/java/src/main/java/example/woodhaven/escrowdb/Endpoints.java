@@ -31,6 +31,7 @@ public final class Endpoints {
   }
 
   private static final class NodeEntry {
+    private String name;
     private String http;
     private String grpc;
     private boolean gateway;
@@ -92,7 +93,7 @@ public final class Endpoints {
   }
 
   List<Node> createNodes(String region) {
-    return regions.get(region).nodes.stream().map(node -> new Node(node.grpc, node.gateway)).toList();
+    return regions.get(region).nodes.stream().map(node -> new Node(Objects.requireNonNullElse(node.name, ""), node.grpc, node.gateway)).toList();
   }
 
   /** Is true unless address is a loopback address and its node's HTTP URL is not https. An unlisted address follows the listed ones. */

@@ -269,7 +269,7 @@ public final class EscrowClient implements AutoCloseable {
 
   /**
    * Streams the pages of the home region's feed without end, empty ones included. To process each change once, store a page's next cursor
-   * atomically with its effects. After a {@link RestoredException}, rewind as its details say.
+   * atomically with its effects. If the details of an exception have a rewind, discard the changes after its time, and follow its cursor.
    */
   public Stream<ListChangesResponse> followChanges(ListChangesRequest request) {
     return Pages.followChanges(request, this::listChanges);

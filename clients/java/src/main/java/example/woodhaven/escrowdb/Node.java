@@ -18,11 +18,12 @@ final class Node {
   long closeTimeMillis;
   /** Why the last connection was closed, or null if a later one has answered. */
   Failure failure;
-  /** Empty until a status has listed the address. */
-  String name = "";
+  /** The name in the routes. A status that lists the address replaces that of the endpoints file. */
+  String name;
   boolean wasInStatus;
 
-  Node(String address, boolean isGateway) {
+  Node(String name, String address, boolean isGateway) {
+    this.name = name;
     this.address = address;
     this.isGateway = isGateway;
   }

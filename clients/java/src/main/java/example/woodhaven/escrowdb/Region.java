@@ -18,6 +18,7 @@ final class Region {
   private static final int HEALTHY_LINK_COUNT = 2;
   /** It does not count the links of the routes. */
   private static final int MAX_LINK_COUNT = 8;
+  private static final int MAX_SINGLE_ADDRESS_LINK_COUNT = 4;
   /** How long a link may be unhealthy before another is opened beside it: with a healthy one left, and without. A handshake costs a node 30 requests. */
   private static final long REPLACEMENT_DELAY_MILLIS = 1000;
   private static final long URGENT_REPLACEMENT_DELAY_MILLIS = 250;
@@ -107,7 +108,7 @@ final class Region {
     nodes.values().removeIf(node -> node.wasInStatus && node.failure != null && !addresses.contains(node.address));
     for (NodeAddress entry : status.getNodesList()) {
       if (Node.isAddress(entry.getGrpcAddress())) {
-        Node node = nodes.computeIfAbsent(entry.getGrpcAddress(), address -> new Node(address, entry.getGateway()));
+        Node node = nodes.computeIfAbsent(entry.getGrpcAddress(), address -> new Node(entry.getName(), address, entry.getGateway()));
         node.name = entry.getName();
         node.wasInStatus = true;
       }
@@ -158,7 +159,7 @@ final class Region {
 
   private void closeSurplusLinks(int healthyCount) {
     for (Link link : List.copyOf(links.subList(Math.min(healthyCount, HEALTHY_LINK_COUNT), links.size()))) {
-      boolean isSlotNeeded = countUnroutedLinks() >= MAX_LINK_COUNT;
+      boolean isSlotNeeded = countUnroutedLinks() >= MAX_LINK_COUNT || countLinks(link.node) >= MAX_SINGLE_ADDRESS_LINK_COUNT;
       long timeoutMillis = link.hasAnswered() || isSlotNeeded || healthyCount >= HEALTHY_LINK_COUNT ? UNHEALTHY_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS;
       if (link.isHealthy() && link.isIdle() && (!routes.includes(link.node) || countLinks(link.node) > 1)) {
         link.closeLink(Failure.UNNEEDED);
@@ -183,7 +184,7 @@ final class Region {
   private boolean openBestLink(boolean isUrgent, boolean needsGateway) {
     long maxDelayMillis = isUrgent ? URGENT_REPLACEMENT_DELAY_MILLIS : MAX_RECONNECT_DELAY_MILLIS;
     // Without a healthy link, an address also gets a second one, since its first may have lost its packets for good, or a balancer's node.
-    int maxLinksPerNode = nodes.size() == 1 ? MAX_LINK_COUNT / 2 : isUrgent ? 2 : 1;
+    int maxLinksPerNode = nodes.size() == 1 ? MAX_SINGLE_ADDRESS_LINK_COUNT : isUrgent ? 2 : 1;
     Optional<Node> best = nodes.values().stream()
         .filter(node -> node.isDue(dispatcher.timeMillis, maxDelayMillis) && (node.isGateway || !needsGateway) && countLinks(node) < maxLinksPerNode)
         .min(Comparator.comparingLong(this::countLinks).thenComparingLong(node -> node.failure == null ? -1 : node.closeTimeMillis)

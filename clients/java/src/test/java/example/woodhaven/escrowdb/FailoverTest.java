@@ -54,6 +54,17 @@ final class FailoverTest extends ClientFixture {
     waitUntilPrimary(client, first);
   }
 
+  /** A load balancer can give every connection to a paused node, and none of those ever answers. */
+  @Test
+  void singleAddressGetsNewLinksWhileAllAreUnanswered() throws InterruptedException {
+    first.isPaused = true;
+    CompletableFuture<WriteResponse> deposit = openClient(first).withTimeout(Duration.ofSeconds(25)).deposit(DEPOSIT);
+    waitUntil(() -> first.streamHeaders.size() > 4 || deposit.isDone());
+    first.isPaused = false;
+    String id = deposit.join().getId();
+    assertTrue(first.listIds().contains(id));
+  }
+
   @Test
   void drainingGatewayIsLeft() throws InterruptedException {
     EscrowClient client = openClient(new ClientOptions(), formatRegion("us", formatNode(first, true), formatNode(second, false)));
@@ -62,7 +73,6 @@ final class FailoverTest extends ClientFixture {
     waitUntilPrimary(client, second);
   }
 
-  /** A review moves a client only with a probability of a quarter, so the test waits for the first of many. */
   @Test
   void operationsFollowTheRoutesAsTheyChange() throws InterruptedException {
     first.status = first.status.toBuilder()
