@@ -27,7 +27,7 @@ through Netty's public `SslContext`. It has not been run with upstream's jars.
 - **One Netty event loop runs a client's sockets, timers and decisions**, so the retry logic has no locks. Futures complete on another executor, since a callback that blocked the loop would stop every client on it.
 - **Silence is counted in ticks of 25 ms**, so a garbage collection makes no node look silent. 200 idle clients in one JVM use 0.04 cores.
 - **An ID is minted just before the first attempt.** A call that waits for a failover then gets the new region's prefix. A cancellation mints it under the same lock, so its exception always names the ID that was or would have been sent.
-- **No [gateway sets](gateway-sets.md).** One primary lets more calls share a message, and separate machines could not tell one set from two.
+- **No [gateway sets](gateway-sets.md).** One primary let more calls share a message, and separate machines could not tell one set from two. The [routes](client-routes.md) have since replaced the primary.
 - **A read's token goes with its batch**, and elements of format 1 are merged. The client then gives no stale read and has no growing token if it is started before `cluster upgrade`. That case has only unit tests.
 
 A unit test found that a gateway which had once reported `not_serving` was never used again, since a node sends nothing unasked. Such a link now gets a probe each second.

@@ -120,6 +120,7 @@ function describeError(error: unknown): object {
   return {
     kind: Object.entries(ERROR_KINDS).find(([, errorClass]) => error instanceof errorClass)?.[0] ?? "other",
     message: String(error),
+    rewind_cursor: error instanceof escrowdb.EscrowError ? error.details?.rewind?.cursor : undefined,
     id: error instanceof escrowdb.RefusedError || error instanceof escrowdb.UnknownOutcomeError ? error.id : undefined,
     reason: error instanceof escrowdb.RefusedError ? escrowdb.Reason[error.reason] : undefined,
   };

@@ -212,6 +212,7 @@ func (f *faultTest) testRestore(t *testing.T) {
 	f.applyToNodes(t, "kill", otherReplicas...)
 	lost := f.runPayments(client.DefaultTimeout, func() { time.Sleep(time.Second) })
 	f.runStep(t, "lost answers", func(t *testing.T, r *traffic) {
+		r.feedCursor = requireResponse[pb.ListChangesResponse](t, r.instances[1], "ListChanges", &pb.ListChangesRequest{Partition: "1/2", PageSize: 1}).NextCursor
 		for _, instance := range r.instances[1:3] {
 			instance.requireConfirmation(t, "Deposit", &pb.DepositRequest{AccountId: r.payer + "-durable", Amount: 1})
 		}
@@ -262,6 +263,9 @@ func (f *faultTest) testRestore(t *testing.T) {
 	openOutput, err := f.runCommand(t, "open", "us")
 	require.NoError(t, err, "%s\n%s", output, openOutput)
 	f.requireExactlyOnce(t, "restore")
+	f.runStep(t, "rewind", func(t *testing.T, r *traffic) {
+		requireRewind(t, r.instances[1].withToken(""), "restored", r.feedCursor, "1/2")
+	})
 	f.runStep(t, "replayed refusal", func(t *testing.T, r *traffic) {
 		refusal := requireResponse[pb.Payment](t, r.instances[1], "GetPayment", &pb.GetPaymentRequest{AccountId: r.payer, PaymentId: "us.refused"})
 		require.Equal(t, pb.Status_refused, refusal.Status)

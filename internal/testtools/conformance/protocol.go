@@ -13,6 +13,7 @@ type Command struct {
 	Region          string   `json:"region,omitempty"`
 	FailoverRegions []string `json:"failover_regions,omitempty"`
 	Record          string   `json:"record,omitempty"`
+	GatewaysOnly    bool     `json:"gateways_only,omitempty"`
 
 	Method           string          `json:"method,omitempty"`
 	Request          json.RawMessage `json:"request,omitempty"`
@@ -58,10 +59,11 @@ type LoadReport struct {
 
 // Error is the failure of a command.
 type Error struct {
-	Kind    string `json:"kind"`
-	Message string `json:"message"`
-	ID      string `json:"id,omitempty"`
-	Reason  string `json:"reason,omitempty"`
+	Kind         string `json:"kind"`
+	Message      string `json:"message"`
+	ID           string `json:"id,omitempty"`
+	Reason       string `json:"reason,omitempty"`
+	RewindCursor string `json:"rewind_cursor,omitempty"`
 }
 
 // GetKind returns "" if e is nil.

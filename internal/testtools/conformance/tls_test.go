@@ -20,7 +20,9 @@ import (
 // testTLS reaches a node through a TLS proxy, since a dev cluster's API is plaintext.
 func (a *apiTest) testTLS(t *testing.T) {
 	read := &pb.GetAccountRequest{Id: a.openAccount(t, "tls", 1)}
-	authority, certificate := issueCertificate(t)
+	authority, path := issueCertificate(t)
+	certificate, err := tls.LoadX509KeyPair(path, path)
+	require.NoError(t, err)
 	otherAuthority, _ := issueCertificate(t)
 	for name, test := range map[string]struct {
 		authority, host string
@@ -46,16 +48,15 @@ func (a *apiTest) testTLS(t *testing.T) {
 	}
 }
 
-func issueCertificate(t *testing.T) (authority string, certificate tls.Certificate) {
+// issueCertificate returns a new authority in PEM, and the path of a certificate for 127.0.0.1 with its key.
+func issueCertificate(t *testing.T) (authority, path string) {
 	directory, address := t.TempDir(), "127.0.0.1:1"
 	require.NoError(t, credentials.Generate(directory, &config.Cluster{ID: "proxy"}))
 	path, err := credentials.Issue(directory, &config.Node{Name: "proxy", PeerAddress: address, HTTPAddress: address, GRPCAddress: address})
 	require.NoError(t, err)
-	certificate, err = tls.LoadX509KeyPair(path, path)
-	require.NoError(t, err)
 	authorityPEM, err := credentials.ReadCACertificate(directory)
 	require.NoError(t, err)
-	return string(authorityPEM), certificate
+	return string(authorityPEM), path
 }
 
 func startTLSProxy(t *testing.T, host string, certificate tls.Certificate, target string) (address string) {

@@ -47,6 +47,8 @@ type traffic struct {
 	instances    []remoteClient
 	recordPaths  []string
 	payments     []*payment
+	// feedCursor precedes the restore.
+	feedCursor string
 }
 
 func openTraffic(t *testing.T, c *testCluster, language string, d *driver) *traffic {

@@ -82,7 +82,7 @@ func runCommand(ctx context.Context, command *conformance.Command, reply *confor
 }
 
 func addClient(command *conformance.Command) (err error) {
-	opened, options := new(openClient), client.Options{Region: command.Region, FailoverRegions: command.FailoverRegions}
+	opened, options := new(openClient), client.Options{Region: command.Region, FailoverRegions: command.FailoverRegions, DisableLeaderRouting: command.GatewaysOnly}
 	if opened.endpoints, err = client.LoadEndpoints(command.Endpoints); err != nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func describeError(err error) *conformance.Error {
 		"unauthorized": client.ErrUnauthorized, "restored": client.ErrRestored, "record": client.ErrRecord,
 	} {
 		if errors.Is(err, target) {
-			return &conformance.Error{Kind: kind, Message: err.Error()}
+			return &conformance.Error{Kind: kind, Message: err.Error(), RewindCursor: client.GetErrorDetails(err).GetRewind().GetCursor()}
 		}
 	}
 	return &conformance.Error{Kind: "other", Message: err.Error()}

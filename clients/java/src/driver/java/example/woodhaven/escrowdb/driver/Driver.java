@@ -162,6 +162,9 @@ public final class Driver {
     description.addProperty("kind", error instanceof InvalidRequestException ? "invalid"
         : error instanceof EscrowException ? CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, className) : "other");
     description.addProperty("message", error.toString());
+    if (error instanceof EscrowException failure && failure.getDetails().hasRewind()) {
+      description.addProperty("rewind_cursor", failure.getDetails().getRewind().getCursor());
+    }
     if (error instanceof RefusedException refusal) {
       description.addProperty("id", refusal.getResponse().getId());
       description.addProperty("reason", refusal.getReason().name());
