@@ -38,7 +38,7 @@ daemon off;
 pid nginx.pid;
 events {}
 {{if .IsHTTP2}}http{{else}}stream{{end}} {
-  upstream nodes { {{range .Nodes}}server {{.GRPC}}; {{end}} {{if .IsHTTP2}}keepalive 32;{{end}} }
+  upstream nodes { {{range .Nodes}}server {{.GRPC}} max_fails=0; {{end}} {{if .IsHTTP2}}keepalive 32;{{end}} }
   server {
 {{- if .IsHTTP2}}
     listen {{.Address}} ssl http2;
