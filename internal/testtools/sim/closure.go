@@ -96,6 +96,13 @@ func (f *feedReader) recordForwardings() (hasClosure bool) {
 		}
 	}
 	s.waitForConvergence()
-	s.checker.RecordForwardings(f.region, f.changes, s.now)
+	changes := f.changes
+	if s.counters["sim_feed_rewinds"] > 0 {
+		// A rewind keeps changes by their time, and reads the others again, which loses the order of arrival.
+		reread := &feedReader{s: s, region: f.region, partition: f.partition}
+		reread.readToEnd()
+		changes = reread.changes
+	}
+	s.checker.RecordForwardings(f.region, changes, s.now)
 	return true
 }
