@@ -38,7 +38,7 @@ const (
 // GetGatewayReadInterval returns how long after the last message on a stream to a gateway, in either direction, reads wait for a
 // write with which they can share the next. batchInterval is the gateway's pace.
 func GetGatewayReadInterval(batchInterval time.Duration) time.Duration {
-	return min(12*batchInterval, MaxBatchInterval)
+	return min(3*batchInterval, MaxBatchInterval)
 }
 
 // Timer limits the frequency of an action in code that is passed its time. The zero value is due.

@@ -14,7 +14,7 @@ import (
 const (
 	// A node with replicas lengthens its interval between these utilizations. Payments turn late at about the second.
 	relaxedUtilization, loadedUtilization = 0.4, 0.65
-	// A gateway's interval grows quadratically from 0 to timing.MaxBatchInterval between these. Its batches to the leaders take a part of
+	// A gateway's interval grows from 0 to timing.MaxBatchInterval between these. Its batches to the leaders take a part of
 	// each payment's time already, so it reaches the long intervals only when the alternative is a queue.
 	relaxedGatewayUtilization, saturatedGatewayUtilization = 0.45, 0.95
 	// smoothingFactor is the weight of one period's utilization, which the kernel counts in only 20 ticks.
@@ -145,8 +145,7 @@ func (p *Pacer) ObserveBatch(stream *Stream, operationCount int, now time.Durati
 
 func (p *Pacer) getBatchInterval() time.Duration {
 	if p.state.IsGateway {
-		pressure := getPressure(p.state.Utilization, relaxedGatewayUtilization, saturatedGatewayUtilization)
-		return time.Duration(pressure * pressure * float64(timing.MaxBatchInterval))
+		return time.Duration(getPressure(p.state.Utilization, relaxedGatewayUtilization, saturatedGatewayUtilization) * float64(timing.MaxBatchInterval))
 	}
 	if p.state.RoundInterval == 0 {
 		return 0

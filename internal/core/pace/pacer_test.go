@@ -48,7 +48,7 @@ func TestBatchIntervalOfALoadedNodeGrowsWithTheBusyStreams(t *testing.T) {
 
 func TestBatchIntervalFollowsTheUtilization(t *testing.T) {
 	for utilization, expected := range map[float64]struct{ leader, gateway time.Duration }{
-		0.25: {timing.MaxBatchInterval / maxReliefFactor, 0}, 0.6: {17333 * time.Microsecond, 1800 * time.Microsecond}, 1.3: {timing.MaxBatchInterval, timing.MaxBatchInterval},
+		0.25: {timing.MaxBatchInterval / maxReliefFactor, 0}, 0.6: {17333 * time.Microsecond, 6 * time.Millisecond}, 1.3: {timing.MaxBatchInterval, timing.MaxBatchInterval},
 	} {
 		sizes := slices.Repeat([]int{1}, 64)
 		leader := sendBatches(new(Pacer), NodeState{RoundInterval: roundInterval, IsLeader: true, Utilization: utilization}, sizes...)
