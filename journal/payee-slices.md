@@ -88,3 +88,7 @@ records only those and the million whose balances are compared. For 120 s at 90,
 - A holder that is still filling its slice, or halving it during an import, leaves its lookups to the followers of the payees' shards.
 - A node without its stored table fetches 100 million entries, which takes 7 minutes at the [measured](payee-table.md#the-fill) 250,000 per second.
 - Nothing was measured on separate machines, or with 400 million accounts in a cluster.
+
+## At full size
+
+Whether one region holds 400,000,000 accounts on time depends on the memory and the packets of real one-core machines. The smallest cluster that has the memory is 48 shards on 147 of them.

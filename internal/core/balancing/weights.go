@@ -15,7 +15,7 @@ import (
 
 const (
 	// lostShareFactor is how much more lost time counts than work. Work delays a payment by a fraction of a millisecond, and a stall makes it late.
-	lostShareFactor = 5
+	lostShareFactor = 2.5
 	// A difference of costScale between two costs makes the weights differ by a factor of e.
 	costScale = 0.08
 	// smoothingPeriodCount is the time constant of a cost, in units of turn.Tuning.LatenessPeriod. Clients follow a change within about six
