@@ -52,6 +52,8 @@ type channel struct {
 	*grpc.ClientConn
 	// sockets has keys of type *socket.
 	sockets sync.Map
+	// probedStream becomes the node's next stream, unless it is nil.
+	probedStream atomic.Pointer[probedStream]
 }
 
 // newConnection connects to address. Unless regionName is "", a node of another region rejects every call.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc"
-
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/timing"
 )
@@ -51,7 +49,7 @@ func (n *node) reconnect(ctx context.Context, timeout time.Duration) {
 		if err != nil {
 			return
 		}
-		if probeChannel(ctx, next, probeTimeout) == nil && n.commitReconnect(ctx, timeout) {
+		if n.probeChannel(ctx, next, probeTimeout) == nil && n.commitReconnect(ctx, timeout) {
 			n.abandonWork(n.silent)
 			n.connection.replaceChannel(next)
 			return
@@ -72,14 +70,29 @@ func (n *node) commitReconnect(ctx context.Context, timeout time.Duration) bool 
 	return true
 }
 
-func probeChannel(ctx context.Context, target *channel, timeout time.Duration) error {
+// probedStream has answered a probe. An HTTP/2 proxy could give any further stream to the silent node.
+type probedStream struct {
+	stream pb.Ledger_ExecuteClient
+	cancel context.CancelFunc
+}
+
+// probeChannel sets target.probedStream, unless ctx or timeout ends before the answer. Closing target ends that stream.
+func (n *node) probeChannel(ctx context.Context, target *channel, timeout time.Duration) error {
+	streamContext, cancelStream := context.WithCancel(context.WithoutCancel(ctx))
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	stream, err := pb.NewLedgerClient(target).Execute(ctx, grpc.ForceCodecV2(streamCodec{}))
+	stopCancellation := context.AfterFunc(ctx, cancelStream)
+	stream, err := n.openStream(streamContext, target)
 	if err != nil {
 		return err
 	}
 	_ = stream.SendMsg(encodedBatch{}) // Recv returns the status.
-	_, err = stream.Recv()
-	return err
+	if _, err := stream.Recv(); err != nil {
+		return err
+	}
+	if !stopCancellation() {
+		return ctx.Err()
+	}
+	target.probedStream.Store(&probedStream{stream, cancelStream})
+	return nil
 }

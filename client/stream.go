@@ -70,14 +70,23 @@ func (n *node) maintainStream() {
 	}
 }
 
+// openStream returns an Execute stream on target that ends with ctx.
+func (n *node) openStream(ctx context.Context, target *channel) (pb.Ledger_ExecuteClient, error) {
+	if probed := target.probedStream.Swap(nil); probed != nil {
+		context.AfterFunc(ctx, probed.cancel)
+		return probed.stream, nil
+	}
+	ctx = metadata.AppendToOutgoingContext(ctx,
+		"batch-interval", n.client.options.BatchInterval.String(), "accept-pace", strconv.FormatBool(n.client.acceptsPace))
+	return pb.NewLedgerClient(target).Execute(ctx, grpc.ForceCodecV2(streamCodec{}))
+}
+
 // runStream opens a stream and delivers its results until it breaks.
 func (n *node) runStream(ctx context.Context, cancel context.CancelFunc) error {
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	defer cancel()
-	ctx = metadata.AppendToOutgoingContext(ctx,
-		"batch-interval", n.client.options.BatchInterval.String(), "accept-pace", strconv.FormatBool(n.client.acceptsPace))
-	stream, err := n.connection.Execute(ctx, grpc.ForceCodecV2(streamCodec{}))
+	stream, err := n.openStream(ctx, n.connection.channel.Load())
 	if err != nil {
 		return err
 	}

@@ -23,17 +23,18 @@ These are two runs on three cores of a shared machine, so the times are rough. W
 
 ## Load balancers
 
-`TestBehindProxies` has round robin over two gateways, without health checks. The table has the slowest payment during a pause of either, in seconds, from one run each. After a reload or a kill, none took over 0.11 s.
+`TestBehindProxies` has round robin over two gateways, without health checks. The table has the slowest payment during a pause of either, in seconds: one run before each fix, and one after all. There, none took over 0.17 s after a reload or a kill.
 
-| Proxy | TypeScript, before | Now | Java | Go |
-| --- | --- | --- | --- | --- |
-| HAProxy, TCP | 11.6 | 0.52 | 0.82 | 0.25 |
-| HAProxy, HTTP/2 | 3.4 | 0.49 | 0.63 | **12.0** |
-| nginx, TCP | 7.4 | 0.51 | 0.79 | 0.26 |
-| nginx, HTTP/2 | No valid run | 0.51 | 0.60 | **11.1** |
+| Proxy | TypeScript, before | Now | Go, before | Now | Java, now |
+| --- | --- | --- | --- | --- | --- |
+| HAProxy, TCP | 11.6 | 0.52 | 0.25 | 0.25 | 0.82 |
+| HAProxy, HTTP/2 | 3.4 | 1.35 | 12.0 | 0.35 | 0.58 |
+| nginx, TCP | 7.4 | 0.60 | 0.26 | 3.3 | 0.66 |
+| nginx, HTTP/2 | No valid run | 0.51 | 11.1 | 0.41 | 0.69 |
 
 - **The TypeScript client had one stream per address,** so each connection to the paused node cost it 3 to 4 s. A single address now takes eight entries of its ranking, until a status shows that it is a node's.
 - **A read of the feed failed for 30 s in TypeScript.** The client asked for one status after each failed attempt, which under round robin over two gives every retry the same node. Behind a proxy it no longer asks.
 - **The Java client could stop connecting for 33 s,** once four connections to its single address were unanswered. It now replaces one of those after 3 s.
 - **Wrong guess: nginx has no health checks unless they are configured.** It avoided the restarted gateway, so the pause of the other stopped the three clients for 10, 20 and over 30 s. `max_fails=0` ended that, and is now in the manual.
-- **Not fixed: the Go SDK takes 8 to 12 s behind an HTTP/2 proxy with two nodes.** By the code, it probes a new connection with one stream and then opens another for its calls, which round robin gives to the paused node. Keeping the probe's stream should fix it.
+- **The Go SDK probed a new connection with one stream, and opened another for its calls,** which an HTTP/2 proxy gave to the paused node. It now keeps the probe's stream.
+  In TCP mode it took 3.3 s once before and once after that change, and otherwise 0.26 s at most. That was not investigated.
