@@ -1,9 +1,9 @@
 package rights
 
 import (
-	"runtime"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/prefetch"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -133,16 +133,18 @@ func (t *busyTable) remove(busy *busyAccount) {
 // preloadEntries is demandPolicy.preloadSlots for the busy accounts among at most accounts.PrefetchBatchSize activities.
 func (t *busyTable) preloadEntries(activities []ledger.Activity) {
 	var heads [accounts.PrefetchBatchSize]*busyAccount
-	var touched int
+	var loads prefetch.Batch
 	for index := range activities {
-		heads[index] = t.getChain(activities[index].Account)
-	}
-	for index, busy := range heads[:len(activities)] {
-		if busy != nil && activities[index].Change < 0 {
-			touched |= int(busy.demand[activities[index].Origin].progress)
-		} else if busy != nil {
-			touched |= int(busy.account)
+		if heads[index] = t.getChain(activities[index].Account); heads[index] != nil {
+			prefetch.AddValue(&loads, &heads[index].account)
+			prefetch.AddValue(&loads, &heads[index].debitCount)
 		}
 	}
-	runtime.KeepAlive(touched)
+	loads.LoadValues()
+	for index, busy := range heads[:len(activities)] {
+		if busy != nil && activities[index].Change < 0 {
+			prefetch.AddValue(&loads, &busy.demand[activities[index].Origin].progress)
+		}
+	}
+	loads.LoadValues()
 }

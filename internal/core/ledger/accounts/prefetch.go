@@ -11,14 +11,23 @@ import (
 // PrefetchBatchSize is the number of accounts that are fetched from memory together.
 const PrefetchBatchSize = 32
 
+// wordsPerCacheLine is the size of a Row with five regions. Rows of any other size can span two lines.
+const wordsPerCacheLine = 8
+
+func (r Row) addToPrefetch(loads *prefetch.Batch) {
+	if prefetch.AddValue(loads, &r[0]); len(r) != wordsPerCacheLine {
+		prefetch.AddValue(loads, &r[len(r)-1])
+	}
+}
+
 // PrefetchAccounts loads the rows of records.
 func (t *Table) PrefetchAccounts(records []postings.Record) {
 	var loads prefetch.Batch
 	for index := range records {
 		if key := records[index].Account; t.HasAccount(key) && t.stubCount == 0 {
-			prefetch.AddValue(&loads, &t.getDenseRow(key)[0])
+			t.getDenseRow(key).addToPrefetch(&loads)
 		} else if t.HasAccount(key) {
-			prefetch.AddValue(&loads, &t.getSparseRow(key)[0])
+			t.getSparseRow(key).addToPrefetch(&loads)
 		}
 	}
 	loads.LoadValues()
@@ -76,7 +85,7 @@ func (p *Prefetcher) Load() {
 		lookup := &lookups[index]
 		lookup.key, lookup.found = lookup.table.keys.find(lookup.hash, func(postings.AccountKey) bool { return true })
 		if lookup.found {
-			prefetch.AddValue(&loads, &lookup.table.GetRow(lookup.key)[0])
+			lookup.table.GetRow(lookup.key).addToPrefetch(&loads)
 		}
 	}
 	loads.LoadValues()
@@ -93,7 +102,7 @@ func (p *Prefetcher) Load() {
 func (t *Table) PrefetchRows(keys []postings.AccountKey) {
 	var loads prefetch.Batch
 	for _, key := range keys {
-		prefetch.AddValue(&loads, &t.GetRow(key)[0])
+		t.GetRow(key).addToPrefetch(&loads)
 	}
 	loads.LoadValues()
 }
