@@ -225,4 +225,4 @@ The followers' freed time is unused, and no leader gained any. Not tried: moving
 After that fix, on another machine, `bulk` had 157, 363 and 382 thousand payments/s against 281, 346 and 351, and a p99 of 5.1, 3.3 and 2.1 s against 1.3, 2.4 and 1.8. The slow first run is unexplained.
 
 `56c35208`, with the [log that writes each byte once](write-once-log.md), had 366, 367 and 370 thousand against 333, 336 and 320 on a quiet machine, at 38 µs per payment against 43 to 46. Its p99 was 2.4 to 2.7 s against 1.2 to 2.3.
-The 15 nodes used 0.85 cores each, so half of the machine was idle, and what bounds the rate is not known.
+The 15 nodes used 0.85 cores each, so half of the machine was idle, and [the disk and the node with two leaders](capacity.md) are both near their limits.
