@@ -8,7 +8,7 @@ import (
 )
 
 func TestDemoPassesAuditAndRemovesItsFiles(t *testing.T) {
-	require.NoError(t, stopSharedCluster())
+	discardSharedCluster(t)
 	temporaryDirectory, err := os.MkdirTemp(workDirectory, "demo-")
 	require.NoError(t, err)
 	command := newCommand(t, "demo")

@@ -115,6 +115,7 @@ func (d *deployment) waitUntilReady() {
 func startDeployment(t *testing.T, initFlags ...string) *deployment {
 	directory, err := os.MkdirTemp(workDirectory, "deployment-")
 	require.NoError(t, err)
+	removeUnlessFailed(t, directory)
 	d := &deployment{t: t, directory: directory, processes: map[string]*exec.Cmd{}}
 	t.Cleanup(func() {
 		for _, command := range d.processes {

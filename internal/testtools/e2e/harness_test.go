@@ -39,7 +39,7 @@ var (
 	idCounter     atomic.Int64
 )
 
-// TestMain keeps the logs and disks of a failed run.
+// TestMain keeps the logs and disks of the failed tests.
 func TestMain(m *testing.M) {
 	flag.Parse()
 	if testing.Short() {
@@ -144,12 +144,29 @@ func stopSharedCluster() error {
 	return cluster.stopProcesses(syscall.SIGKILL)
 }
 
+// discardSharedCluster stops the shared cluster, and deletes its directory once t has passed.
+func discardSharedCluster(t *testing.T) {
+	if sharedCluster != nil {
+		removeUnlessFailed(t, sharedCluster.directory)
+	}
+	require.NoError(t, stopSharedCluster())
+}
+
+// removeUnlessFailed deletes directory at the end of t. The clusters of a whole run would take 9 GB.
+func removeUnlessFailed(t *testing.T, directory string) {
+	t.Cleanup(func() {
+		if !t.Failed() {
+			_ = os.RemoveAll(directory) // TestMain reports a directory that cannot be deleted.
+		}
+	})
+}
+
 // startProcesses creates or resumes the cluster, and waits for its endpoints file. Any other cluster than the shared one makes
 // its test a long one. It first stops the shared cluster, which takes most of a core even while it is idle.
 func (c *devCluster) startProcesses(t *testing.T, flags ...string) {
 	if c != sharedCluster {
 		longtests.SkipUnlessTimeoutSuffices(t)
-		require.NoError(t, stopSharedCluster())
+		discardSharedCluster(t)
 	}
 	endpointsPath, logPath := devcluster.GetEndpointsPath(c.directory), filepath.Join(c.directory, "dev.log")
 	require.NoError(t, os.RemoveAll(endpointsPath))

@@ -39,7 +39,7 @@ func TestInstallFromGitURL(t *testing.T) {
 
 	// The binary must need nothing from the checkout.
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "escrowdb")))
-	require.NoError(t, stopSharedCluster())
+	discardSharedCluster(t)
 	require.Contains(t, runScript(`bin/escrowdb completion bash`), "__start_escrowdb")
 	require.Contains(t, runScript(`bin/escrowdb demo`), "Audit passed")
 }

@@ -141,6 +141,7 @@ func forEachRelease(t *testing.T, run func(t *testing.T, cluster *devCluster, ba
 func newReleaseCluster(t *testing.T) (directory string, cluster *devCluster) {
 	directory, err := os.MkdirTemp(workDirectory, "release-")
 	require.NoError(t, err)
+	removeUnlessFailed(t, directory)
 	cluster = &devCluster{directory: filepath.Join(directory, releaseDataName)}
 	t.Cleanup(func() {
 		if cluster.command != nil {

@@ -19,7 +19,7 @@ import (
 // buildPreviousVersion builds this source with version.Latest lowered by one. It first stops the shared cluster, whose
 // processes would leave the compiler almost no CPU time on two cores.
 func buildPreviousVersion(t *testing.T) string {
-	require.NoError(t, stopSharedCluster())
+	discardSharedCluster(t)
 	sourcePath, err := filepath.Abs(moduleRoot + "/internal/base/version/version.go")
 	require.NoError(t, err)
 	source, err := os.ReadFile(sourcePath)
