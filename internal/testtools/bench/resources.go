@@ -66,7 +66,7 @@ type NodeRates struct {
 	// SyncShare is the share of the time in which a sync of the write-ahead log was in progress.
 	SyncShare  float64             `json:"sync_share"`
 	MachineUse MachineUse[float64] `json:"machine_use"`
-	// The next five describe the node's whole Linux machine. Packets are those of its busiest interface except loopback.
+	// The next five describe the node's whole Linux machine. Packets are those of the interface with its peer address, or else of the first.
 	MachineCPUShare          float64 `json:"machine_cpu_share"`
 	StolenCPUShare           float64 `json:"stolen_cpu_share"`
 	PacketsSentPerSecond     float64 `json:"packets_sent_per_second"`
