@@ -38,7 +38,7 @@ On a dev cluster of three regions with 10,000 accounts and 500 payments per seco
 
 ## Left open
 
-- [An ID in an archived segment from below cluster version 5](bugs/successor-misses-old-archived-id.md).
+- A region whose archive has [incomplete filters](bugs/successor-misses-old-archived-id.md) from below cluster version 5 is refused as a successor, and not repaired.
 - A region that is lost for good must be restored on temporary hosts before it can be retired.
 - The simulator has run 700 seeds, not the 10,000 that were asked for.
 - The pace of the drain is a constant, and has not been measured on one-core machines.

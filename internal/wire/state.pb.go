@@ -1590,8 +1590,10 @@ type SegmentObjects struct {
 	UploadId        uint64                 `protobuf:"fixed64,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	FilterKeyCount  uint64                 `protobuf:"varint,4,opt,name=filter_key_count,json=filterKeyCount,proto3" json:"filter_key_count,omitempty"`
 	IndexEntryCount uint64                 `protobuf:"varint,5,opt,name=index_entry_count,json=indexEntryCount,proto3" json:"index_entry_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set from cluster version 6. Without it, the filter keys may omit the payments of other regions (lookup.FilterCheck).
+	HasCompleteFilter bool `protobuf:"varint,6,opt,name=has_complete_filter,json=hasCompleteFilter,proto3" json:"has_complete_filter,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SegmentObjects) Reset() {
@@ -1657,6 +1659,13 @@ func (x *SegmentObjects) GetIndexEntryCount() uint64 {
 		return x.IndexEntryCount
 	}
 	return 0
+}
+
+func (x *SegmentObjects) GetHasCompleteFilter() bool {
+	if x != nil {
+		return x.HasCompleteFilter
+	}
+	return false
 }
 
 type FreezeChange struct {
@@ -3932,13 +3941,14 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\blog_ends\x18\x01 \x03(\x04R\alogEnds\x127\n" +
 	"\aobjects\x18\x03 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x06R\x05clock\x12\x16\n" +
-	"\x06floors\x18\x05 \x03(\x06R\x06floorsJ\x04\b\x02\x10\x03\"\xb1\x01\n" +
+	"\x06floors\x18\x05 \x03(\x06R\x06floorsJ\x04\b\x02\x10\x03\"\xe1\x01\n" +
 	"\x0eSegmentObjects\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1b\n" +
 	"\tupload_id\x18\x03 \x01(\x06R\buploadId\x12(\n" +
 	"\x10filter_key_count\x18\x04 \x01(\x04R\x0efilterKeyCount\x12*\n" +
-	"\x11index_entry_count\x18\x05 \x01(\x04R\x0findexEntryCount\"n\n" +
+	"\x11index_entry_count\x18\x05 \x01(\x04R\x0findexEntryCount\x12.\n" +
+	"\x13has_complete_filter\x18\x06 \x01(\bR\x11hasCompleteFilter\"n\n" +
 	"\fFreezeChange\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\x04R\x04link\x12\x16\n" +

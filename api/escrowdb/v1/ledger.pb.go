@@ -5498,6 +5498,10 @@ type RetirementStatus struct {
 	HistoryFloors []uint64 `protobuf:"varint,3,rep,packed,name=history_floors,json=historyFloors,proto3" json:"history_floors,omitempty"`
 	// The archived segments whose mirror may be only in the retiring region's store.
 	UnmirroredSegmentCount uint64 `protobuf:"varint,4,opt,name=unmirrored_segment_count,json=unmirroredSegmentCount,proto3" json:"unmirrored_segment_count,omitempty"`
+	// Set only in the successor: the archived segments that it has yet to check for IDs of other regions that a lookup would miss, and
+	// whether it has found one.
+	UncheckedSegmentCount uint64 `protobuf:"varint,11,opt,name=unchecked_segment_count,json=uncheckedSegmentCount,proto3" json:"unchecked_segment_count,omitempty"`
+	MissesArchivedIds     bool   `protobuf:"varint,12,opt,name=misses_archived_ids,json=missesArchivedIds,proto3" json:"misses_archived_ids,omitempty"`
 	// The other fields are set only in the retiring region.
 	OpenHoldCount uint64 `protobuf:"varint,5,opt,name=open_hold_count,json=openHoldCount,proto3" json:"open_hold_count,omitempty"`
 	// The finished passes of this leader over the shard's accounts, each of which grants their shares away, and the progress of the next.
@@ -5574,6 +5578,20 @@ func (x *RetirementStatus) GetUnmirroredSegmentCount() uint64 {
 		return x.UnmirroredSegmentCount
 	}
 	return 0
+}
+
+func (x *RetirementStatus) GetUncheckedSegmentCount() uint64 {
+	if x != nil {
+		return x.UncheckedSegmentCount
+	}
+	return 0
+}
+
+func (x *RetirementStatus) GetMissesArchivedIds() bool {
+	if x != nil {
+		return x.MissesArchivedIds
+	}
+	return false
 }
 
 func (x *RetirementStatus) GetOpenHoldCount() uint64 {
@@ -8950,14 +8968,16 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"retirement\x18\xe6\x01 \x01(\v2\x1d.escrowdb.v1.RetirementStatusH\x00R\n" +
 	"retirement\x88\x01\x01B\r\n" +
-	"\v_retirement\"\xa9\x03\n" +
+	"\v_retirement\"\x91\x04\n" +
 	"\x10RetirementStatus\x12+\n" +
 	"\x11lifecycle_version\x18\x01 \x01(\rR\x10lifecycleVersion\x12'\n" +
 	"\x0flifecycle_state\x18\n" +
 	" \x01(\tR\x0elifecycleState\x12)\n" +
 	"\x10latest_timestamp\x18\x02 \x01(\x04R\x0flatestTimestamp\x12%\n" +
 	"\x0ehistory_floors\x18\x03 \x03(\x04R\rhistoryFloors\x128\n" +
-	"\x18unmirrored_segment_count\x18\x04 \x01(\x04R\x16unmirroredSegmentCount\x12&\n" +
+	"\x18unmirrored_segment_count\x18\x04 \x01(\x04R\x16unmirroredSegmentCount\x126\n" +
+	"\x17unchecked_segment_count\x18\v \x01(\x04R\x15uncheckedSegmentCount\x12.\n" +
+	"\x13misses_archived_ids\x18\f \x01(\bR\x11missesArchivedIds\x12&\n" +
 	"\x0fopen_hold_count\x18\x05 \x01(\x04R\ropenHoldCount\x12\x1d\n" +
 	"\n" +
 	"pass_count\x18\x06 \x01(\x04R\tpassCount\x122\n" +

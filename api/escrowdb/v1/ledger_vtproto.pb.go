@@ -4672,6 +4672,21 @@ func (m *RetirementStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissesArchivedIds {
+		i--
+		if m.MissesArchivedIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.UncheckedSegmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncheckedSegmentCount))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.LifecycleState) > 0 {
 		i -= len(m.LifecycleState)
 		copy(dAtA[i:], m.LifecycleState)
@@ -9387,6 +9402,12 @@ func (m *RetirementStatus) SizeVT() (n int) {
 	l = len(m.LifecycleState)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UncheckedSegmentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncheckedSegmentCount))
+	}
+	if m.MissesArchivedIds {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -24930,6 +24951,45 @@ func (m *RetirementStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LifecycleState = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedSegmentCount", wireType)
+			}
+			m.UncheckedSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncheckedSegmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissesArchivedIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MissesArchivedIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -46423,6 +46483,45 @@ func (m *RetirementStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LifecycleState = stringValue
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedSegmentCount", wireType)
+			}
+			m.UncheckedSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncheckedSegmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissesArchivedIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MissesArchivedIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,6 +83,8 @@ func (s *Replica) GetRetirementStatus() *pb.RetirementStatus {
 	if region == s.turn.Region {
 		status.OpenHoldCount = uint64(s.CountOwnHolds(math.MaxInt))
 		s.leader.placer.FillDrainStatus(status)
+	} else if int(lifecycle.Successor) == s.turn.Region {
+		s.archiving.FillFilterCheckStatus(status)
 	}
 	return status
 }

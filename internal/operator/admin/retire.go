@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,6 +19,8 @@ import (
 // group's committed state that stays true, so a status may be outdated, and a new planner can continue at any step.
 type RetirementPlanner struct {
 	Region int
+	// Refusal is set by a PlanStep which finds that the draining region can never be retired with its successor.
+	Refusal error
 
 	// stopCut covers the grants and opening shares that the other regions have given Region before they committed stopLifecycle.
 	stopCut       cut.Vector
@@ -39,7 +42,7 @@ func (p *RetirementPlanner) PlanStep(cluster *config.Cluster, fetchStatuses func
 	}
 	switch next = cluster.NewSuccessor(); cluster.Regions[p.Region].Lifecycle.State {
 	case config.RegionDraining:
-		unmetCondition = cmp.Or(p.findUndrainedShards(view), p.findUnpreparedPeer(view))
+		unmetCondition = cmp.Or(p.checkSuccessorArchive(view), p.findUndrainedShards(view), p.findUnpreparedPeer(view))
 		next.SetRegionState(p.Region, config.RegionStopping)
 	case config.RegionStopping:
 		unmetCondition = p.findRemainingShares(view)
@@ -110,6 +113,25 @@ func (p *RetirementPlanner) findUndrainedShards(view *retirementView) string {
 		conditions = append(conditions, fmt.Sprintf("region %s has unreplayed writes of a restore (%s); finish `escrowdb replay`", name, strings.Join(unreplayed, ", ")))
 	}
 	return strings.Join(conditions, "; ")
+}
+
+// checkSuccessorArchive returns "" once each shard of the successor is sure to find the region's archived IDs. It may set p.Refusal.
+func (p *RetirementPlanner) checkSuccessorArchive(view *retirementView) string {
+	successor := view.cluster.Regions[p.Region].Lifecycle.Successor
+	name := view.cluster.Regions[successor].Name
+	var uncheckedCount uint64
+	for _, leader := range view.leaders[successor] {
+		if uncheckedCount += leader.GetRetirement().GetUncheckedSegmentCount(); leader.GetRetirement().GetMissesArchivedIds() {
+			p.Refusal = fmt.Errorf("region %s cannot succeed %s: its %s has archived segments from below cluster version 5, in which it does not find "+
+				"the IDs of other regions, so a retry could take effect twice; choose a successor that was added with `cluster add-region`, or restored "+
+				"with --full-history", name, view.cluster.Regions[p.Region].Name, leader.GetGroup())
+			return p.Refusal.Error()
+		}
+	}
+	if uncheckedCount > 0 {
+		return fmt.Sprintf("region %s is checking that it finds the IDs of other regions in up to %d archived segments", name, uncheckedCount)
+	}
+	return ""
 }
 
 // findUnpreparedPeer returns a partition or a catch-up, which would prolong the stop, or a mirror that has yet to leave the region.
@@ -194,8 +216,13 @@ func (o *Operator) RetireRegion(ctx context.Context, region, successor int, skip
 			if err = o.fetchConfigurations(ctx); err == nil && o.Cluster.Regions[region].Lifecycle == lifecycle {
 				next, unmetCondition = planner.PlanStep(o.Cluster, func(region int) map[string]*pb.NodeStatus { return o.FetchStatuses(ctx, region) })
 			}
-			return unmetCondition, err
+			return unmetCondition, cmp.Or(err, planner.Refusal)
 		})
+		if planner.Refusal != nil {
+			o.logger.Printf("Opening region %s again", name)
+			_, err = o.AbortRetirement(ctx, region)
+			return errors.Join(planner.Refusal, err)
+		}
 		if err != nil || next != nil && skipsCommit && lifecycle.State == config.RegionDraining {
 			return err
 		}

@@ -45,6 +45,16 @@ func decodeSegmentEntry(encoded []byte) segmentEntry {
 	return segmentEntry{binary.BigEndian.Uint64(encoded) & storedHashMask, binary.BigEndian.Uint64(encoded[3:]) % storage.MaxIndexSpan}
 }
 
+// timedPeriod has the keys that their time finds in a segment, and that stay out of its filter keys. It excludes after, and includes until.
+type timedPeriod struct{ after, until uint64 }
+
+// newTimedPeriod takes the start of the previous segment, which may be nil, and the end of the segment itself.
+func (x *Index) newTimedPeriod(previousStart, end *wire.Segment) timedPeriod {
+	return timedPeriod{max(x.history.Archive.FirstOrder, history.GetTimeOrder(previousStart.GetClock())), history.GetTimeOrder(end.Clock)}
+}
+
+func (p timedPeriod) contains(key Key) bool { return key.time > p.after && key.time <= p.until }
+
 // SegmentBuilder produces the bytes of a segment, which are the same on every replica. It runs in steps, between which the ledger may
 // change. At each, the ledger must be current and must not have deleted that segment.
 type SegmentBuilder struct {
@@ -55,8 +65,7 @@ type SegmentBuilder struct {
 
 	index *Index
 	history.Segment
-	// The keys whose time is above minOrder and at most that of the seal stay out of the filter.
-	minOrder uint64
+	period timedPeriod
 	// log and offset are the position of the next byte to copy.
 	log    int
 	offset uint64
@@ -90,7 +99,7 @@ func (x *Index) newSegmentBuilder(number int, end *wire.Segment, uploadID uint64
 	b := &SegmentBuilder{
 		Objects: &wire.SegmentObjects{Shard: uint32(x.shard), Number: uint64(number), UploadId: uploadID},
 		index:   x, Segment: history.Segment{Table: table, Start: table.GetEnd(number), End: end},
-		minOrder:    max(x.history.Archive.FirstOrder, history.GetTimeOrder(table.GetEnd(number-1).GetClock())),
+		period:      x.newTimedPeriod(table.GetEnd(number-1), end),
 		nextArrival: x.history.CountArchivedArrivals(number), nextSubtotal: x.history.CountSubtotalsUntil(table.GetEnd(number)),
 	}
 	if number == 0 {
@@ -180,20 +189,24 @@ func (b *SegmentBuilder) addSubtotals(count uint64) error {
 	})
 }
 
-func (b *SegmentBuilder) addKeys(record *postings.Record) error {
-	x := b.index
-	if b.nextArrival++; record.Kind == postings.KindCredit {
-		return nil
+// appendSegmentKeys appends the keys that the index of a segment has for record, other than an anchor's.
+func (x *Index) appendSegmentKeys(keys []Key, record *postings.Record) []Key {
+	if record.Kind == postings.KindCredit {
+		return keys
 	}
 	var account accounts.Row
 	if !record.IsRefused() {
 		account = x.accounts.GetRow(record.Account)
 	}
+	return x.appendIndexKeys(keys, record, account)
+}
+
+func (b *SegmentBuilder) addKeys(record *postings.Record) error {
+	b.nextArrival++
 	var buffer [maxKeysPerRecord]Key
-	for _, key := range x.appendIndexKeys(buffer[:0], record, account) {
+	for _, key := range b.index.appendSegmentKeys(buffer[:0], record) {
 		b.addEntry(segmentEntry{key.Hash, b.nextArrival})
-		isFoundByTime := key.time > b.minOrder && key.time <= history.GetTimeOrder(b.End.Clock)
-		if !isFoundByTime && (!b.OmitsForeignPayments || record.Origin == x.region || !record.IsFoundByOwnerOnly()) {
+		if !b.period.contains(key) && (!b.OmitsForeignPayments || record.Origin == b.index.region || !record.IsFoundByOwnerOnly()) {
 			b.addFilterKey(key.Hash, key.time)
 		}
 	}

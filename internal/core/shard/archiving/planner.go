@@ -8,6 +8,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/link"
@@ -175,6 +176,7 @@ func (p *Planner) startCheck(uploader config.NodeID, objects *wire.SegmentObject
 }
 
 func (p *Planner) proposeCatalog(objects *wire.SegmentObjects) {
+	objects.HasCompleteFilter = p.turn.ClusterVersion >= version.V6
 	open := p.proposer.OpenCommand()
 	open.Entry, p.requestTimer, p.uploads = ledger.AppendCatalog(open.Entry, objects), timing.Timer{}, nil
 	p.replyDeadline, p.isUploaderFixed = p.turn.Now+timing.ReplyTimeout, false

@@ -47,6 +47,7 @@ type Worker struct {
 	checker          uploadChecker
 	deleter          deleter
 	filterCopier     filterCopier
+	filterChecker    filterChecker
 	mirror           mirrorWriter
 	mirrorGuard      mirrorGuard
 	filterWorkingSet archive.WorkingSet
@@ -79,7 +80,7 @@ func NewWorker(environment Environment, messages *outbox.Outbox, state *ledger.L
 			mirror: calls,
 		},
 		checker: uploadChecker{turn: environment, outbox: messages, ledger: state}, deleter: deleter{turn: environment, ledger: state},
-		filterCopier: filterCopier{turn: environment, outbox: messages, ledger: state},
+		filterCopier: filterCopier{turn: environment, outbox: messages, ledger: state}, filterChecker: filterChecker{turn: environment, ledger: state},
 	}
 	worker.mirror.onDamage = worker.mirror.markIncomplete
 	return worker
@@ -186,6 +187,7 @@ func (w *Worker) Tick(isLeader, isHealthy bool) {
 	w.abandoned = slices.DeleteFunc(w.abandoned, func(upload *archive.SegmentUpload) bool { return upload.DeleteObjects(w.turn.Now) })
 	w.checker.handleTick()
 	w.filterCopier.handleTick()
+	w.filterChecker.handleTick(isLeader)
 	if w.mirror.calls.updateRegions() {
 		w.mirror.restartSearch()
 		w.mirrorGuard.queue, w.mirrorGuard.queuedCount = nil, 0
