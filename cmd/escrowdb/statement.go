@@ -68,10 +68,10 @@ func buildStatementTables(statement *pb.Statement) []outputTable {
 	summary := outputTable{{"ACCOUNT", "CURRENCY", "START", "END", "OPENING", "CLOSING", "FINAL"}}
 	summary.addRow(statement.GetAccountId(), statement.GetCurrency(), formatTimestamp(statement.GetStartTime()),
 		formatTimestamp(statement.GetEndTime()), statement.GetOpeningBalance(), statement.GetClosingBalance(), statement.GetFinal())
-	entries := outputTable{{"TIME", "PAYMENT", "KIND", "AMOUNT", "BALANCE", "COUNTERPARTY", "REFERENCE"}}
+	entries := outputTable{{"TIME", "PAYMENT", "KIND", "AMOUNT", "BALANCE", "COUNTERPARTY", "REFERENCE", "DUPLICATE OF"}}
 	for _, entry := range statement.GetEntries() {
 		entries.addRow(formatTimestamp(entry.GetTime()), entry.GetPaymentId(), entry.GetKind(), fmt.Sprintf("%+d", entry.GetAmount()),
-			entry.GetBalance(), cmp.Or(entry.GetCounterparty(), formatPayees(entry.GetPayees())), quoteText(entry.GetReference()))
+			entry.GetBalance(), cmp.Or(entry.GetCounterparty(), formatPayees(entry.GetPayees())), quoteText(entry.GetReference()), entry.GetDuplicateOf())
 	}
 	return []outputTable{summary, entries}
 }

@@ -19,7 +19,7 @@ import (
 const byteOrderMark = "\uFEFF"
 
 var header = []string{
-	"time", "kind", "payment_id", "counterparty", "related_id", "reference", "metadata", "currency", "amount", "balance", "final",
+	"time", "kind", "payment_id", "counterparty", "related_id", "reference", "metadata", "currency", "amount", "balance", "final", "duplicate_of",
 }
 
 // Writer writes a header, a row with the opening balance, one row per entry, and a row with the closing balance.
@@ -35,7 +35,7 @@ func NewWriter(output io.Writer) *Writer { return &Writer{output: output} }
 func (w *Writer) WritePage(page *pb.Statement) error {
 	final := strconv.FormatBool(page.GetFinal())
 	newBalanceRow := func(at *timestamppb.Timestamp, kind, balance string) []string {
-		return []string{formatTime(at), kind, "", "", "", "", "", page.GetCurrency(), "", balance, final}
+		return []string{formatTime(at), kind, "", "", "", "", "", page.GetCurrency(), "", balance, final, ""}
 	}
 	var rows [][]string
 	if !w.isStarted {
@@ -53,7 +53,7 @@ func (w *Writer) WritePage(page *pb.Statement) error {
 		rows = append(rows, []string{
 			formatTime(entry.GetTime()), entry.GetKind().String(), entry.GetPaymentId(), formatCounterparties(entry), entry.GetRelatedId(),
 			spreadsheet.ProtectText(entry.GetReference()), string(metadata), page.GetCurrency(), strconv.FormatInt(entry.GetAmount(), 10),
-			entry.GetBalance(), final,
+			entry.GetBalance(), final, entry.GetDuplicateOf(),
 		})
 	}
 	if page.GetNextPageToken() == "" {
