@@ -113,8 +113,8 @@ func TestAuditLeavesNodesThatAreCutOffFromTheirRegion(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestCloseCompletesAnOperationThatWaitsForTheVersion(t *testing.T) {
-	node := &clienttest.Node{HandleOperation: clienttest.Confirm}
+func TestCloseCompletesAnUnansweredOperation(t *testing.T) {
+	node := &clienttest.Node{HandleOperation: func(*batch, *operation) *result { return nil }}
 	ledger, errs := openClient(t, client.Options{}, node), make(chan error, 1)
 	void := &operation{Request: &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{AllowMissing: true}}}
 	ledger.Submit(t.Context(), []*operation{void}, client.SubmitOptions{}, func(_ int, _ *result, err error) {
