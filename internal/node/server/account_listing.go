@@ -23,7 +23,7 @@ const accountListScope = "the list of accounts"
 
 func (s *service) ListAccounts(ctx context.Context, message *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
 	render := s.converter.RenderAccountPage
-	if call := getCallOptions(ctx).call; call != nil && call.isGRPC() {
+	if getCallOptions(ctx).call.isGRPC() {
 		render = s.converter.renderEncodedAccountPage
 	}
 	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertListAccounts, render)

@@ -71,7 +71,11 @@ func (c *call) open(s *service, request *httpio.Request, method *method, protoco
 	return err
 }
 
+// isGRPC returns false for a nil call.
 func (c *call) isGRPC() bool {
+	if c == nil {
+		return false
+	}
 	_, isGRPC := c.protocol.(*grpcCall)
 	return isGRPC
 }

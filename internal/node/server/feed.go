@@ -29,7 +29,7 @@ const feedScope = "this cluster's change feed"
 
 func (s *service) ListChanges(ctx context.Context, message *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
 	render := s.converter.RenderChanges
-	if call := getCallOptions(ctx).call; call != nil && call.isGRPC() {
+	if getCallOptions(ctx).call.isGRPC() {
 		render = s.converter.renderEncodedChanges
 	}
 	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertListChanges, render)

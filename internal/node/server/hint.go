@@ -33,7 +33,7 @@ func (s *service) SetPlacementHint(ctx context.Context, message *pb.PlacementHin
 func (s *service) submitHint(ctx context.Context, request *wire.Request, receiveTime time.Time, timeout time.Duration) (*wire.Response, error) {
 	options := getCallOptions(ctx)
 	fence := options.hintFence
-	isFencedByClient := fence != nil && options.call != nil && options.call.isGRPC()
+	isFencedByClient := fence != nil && options.call.isGRPC()
 	if !isFencedByClient {
 		fence = new(uint64)
 	}
