@@ -42,7 +42,10 @@ func useRegions(regionCount int) func(*scenario) {
 }
 
 func startArchiveFixtureWith(t *testing.T, modifyScenario func(*scenario)) *archiveFixture {
-	s := newSimulation(Options{Seed: 1})
+	return startArchiveFixtureIn(t, newSimulation(Options{Seed: 1}), modifyScenario)
+}
+
+func startArchiveFixtureIn(t *testing.T, s *simulation, modifyScenario func(*scenario)) *archiveFixture {
 	s.scenario = drawScenario(s.random, s.options)
 	s.scenario.topology = topology.NewDefault()
 	s.scenario.tuning.ScrubInterval = time.Millisecond

@@ -119,6 +119,32 @@ func TestRestoreAfterASplitNeedsTheRestorePointsOfAllShards(t *testing.T) {
 	}
 }
 
+func TestSplitWritesRestorePointsWhileUploadsFallBehind(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
+	t.Parallel()
+	f := startArchiveFixtureIn(t, newSimulation(Options{Seed: 1, SplitsShards: true}), useRegions(1))
+	split, store := f.operator.split, f.regions[regionUS].store
+	split.addNodes()
+	store.maxDelay = 200 * time.Millisecond
+	writeHistory := func(count int) {
+		for range count {
+			f.writeFiller()
+			f.runFor(100 * time.Millisecond)
+		}
+	}
+	writeHistory(200)
+	split.startSplit(0)
+	for split.targetCount != 0 {
+		writeHistory(1)
+	}
+	writeHistory(60)
+	merged, err := backup.Open(filepath.Join(t.TempDir(), "archive"), f.cluster, true)
+	require.NoError(t, err)
+	defer merged.Close()
+	f.newRestorePlanner(merged, nil, []int{regionUS})
+	require.EqualValues(t, 2, f.counters["sim_restore_points_used"])
+}
+
 func TestEveryWriteIsReplayedOnceAfterALossDuringASplit(t *testing.T) {
 	skipUnlessLongTestsFit(t)
 	for seed := range 2 * *restoreSeedCount {

@@ -106,10 +106,10 @@ func (w *restorePointWriter) handleTick(isEligible bool) {
 
 // wouldDelayDeletion reports whether segments or an image are outstanding. A restore point would upload the waiting segments a second
 // time, and would suspend the image. But uploads that are falling behind may never catch up, so those delay it only until they have passed
-// the replica's last one.
+// the replica's last one. They do not delay a requested one, since the region has none that a restore can use.
 func (w *restorePointWriter) wouldDelayDeletion() bool {
 	waitingSize := w.ledger.History.GetSizeAfter(w.ledger.History.GetArchiveProgress().UploadedCount)
-	isOverdue := w.lag.growthCount >= minGrowthCount && w.turn.Now < w.lag.uploadTime+timing.AlarmDelay &&
+	isOverdue := w.isRequested || w.lag.growthCount >= minGrowthCount && w.turn.Now < w.lag.uploadTime+timing.AlarmDelay &&
 		w.ledger.History.GetSizeAfter(0)-waitingSize >= w.lag.pointEnd
 	return (waitingSize > max(w.turn.getLocalSize()/2, archive.MaxObjectSize) && !isOverdue) || w.ledger.Files.IsWritingImage()
 }
