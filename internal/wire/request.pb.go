@@ -2078,11 +2078,12 @@ type Response struct {
 	PaymentChecksum    *uint64               `protobuf:"fixed64,98,opt,name=payment_checksum,json=paymentChecksum,proto3,oneof" json:"payment_checksum,omitempty"`
 	UnpaidAdvances     *v1.UnpaidAdvanceList `protobuf:"bytes,99,opt,name=unpaid_advances,json=unpaidAdvances,proto3" json:"unpaid_advances,omitempty"`
 	// As in escrowdb.v1.ReplayResult. Cluster version 5.
-	AccountKey     *uint32             `protobuf:"varint,100,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
-	ForwardedCount *uint32             `protobuf:"varint,120,opt,name=forwarded_count,json=forwardedCount,proto3,oneof" json:"forwarded_count,omitempty"`
-	Listing        *ListingPage        `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
-	AccountPage    *AccountPage        `protobuf:"bytes,140,opt,name=account_page,json=accountPage,proto3" json:"account_page,omitempty"`
-	Reservation    *ReservationOutcome `protobuf:"bytes,92,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	AccountKey       *uint32                 `protobuf:"varint,100,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
+	ForwardedCount   *uint32                 `protobuf:"varint,120,opt,name=forwarded_count,json=forwardedCount,proto3,oneof" json:"forwarded_count,omitempty"`
+	LateRestrictions *v1.LateRestrictionList `protobuf:"bytes,121,opt,name=late_restrictions,json=lateRestrictions,proto3" json:"late_restrictions,omitempty"`
+	Listing          *ListingPage            `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	AccountPage      *AccountPage            `protobuf:"bytes,140,opt,name=account_page,json=accountPage,proto3" json:"account_page,omitempty"`
+	Reservation      *ReservationOutcome     `protobuf:"bytes,92,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// With NOT_FOUND: the account that does not exist, if that is the cause.
 	MissingAccount string `protobuf:"bytes,91,opt,name=missing_account,json=missingAccount,proto3" json:"missing_account,omitempty"`
 	// Set by the router for its own node, for a sample of the clients' requests. The driver and the server complete it.
@@ -2370,6 +2371,13 @@ func (x *Response) GetForwardedCount() uint32 {
 		return *x.ForwardedCount
 	}
 	return 0
+}
+
+func (x *Response) GetLateRestrictions() *v1.LateRestrictionList {
+	if x != nil {
+		return x.LateRestrictions
+	}
+	return nil
 }
 
 func (x *Response) GetListing() *ListingPage {
@@ -3226,7 +3234,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
 	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\x12'\n" +
 	"\x0ffinal_timestamp\x18\x05 \x01(\x06R\x0efinalTimestamp\x12'\n" +
-	"\x0frestore_lineage\x18\x06 \x03(\x06R\x0erestoreLineage\"\xf6\x10\n" +
+	"\x0frestore_lineage\x18\x06 \x03(\x06R\x0erestoreLineage\"\xc5\x11\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -3266,7 +3274,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0funpaid_advances\x18c \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListR\x0eunpaidAdvances\x12$\n" +
 	"\vaccount_key\x18d \x01(\rH\x03R\n" +
 	"accountKey\x88\x01\x01\x12,\n" +
-	"\x0fforwarded_count\x18x \x01(\rH\x04R\x0eforwardedCount\x88\x01\x01\x124\n" +
+	"\x0fforwarded_count\x18x \x01(\rH\x04R\x0eforwardedCount\x88\x01\x01\x12M\n" +
+	"\x11late_restrictions\x18y \x01(\v2 .escrowdb.v1.LateRestrictionListR\x10lateRestrictions\x124\n" +
 	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12>\n" +
 	"\faccount_page\x18\x8c\x01 \x01(\v2\x1a.escrowdb.wire.AccountPageR\vaccountPage\x12C\n" +
 	"\vreservation\x18\\ \x01(\v2!.escrowdb.wire.ReservationOutcomeR\vreservation\x12'\n" +
@@ -3422,60 +3431,61 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_wire_request_proto_goTypes = []any{
-	(Operation)(0),                // 0: escrowdb.wire.Operation
-	(Code)(0),                     // 1: escrowdb.wire.Code
-	(*Request)(nil),               // 2: escrowdb.wire.Request
-	(*SessionRead)(nil),           // 3: escrowdb.wire.SessionRead
-	(*Replay)(nil),                // 4: escrowdb.wire.Replay
-	(*Hint)(nil),                  // 5: escrowdb.wire.Hint
-	(*Terms)(nil),                 // 6: escrowdb.wire.Terms
-	(*CoverageQuery)(nil),         // 7: escrowdb.wire.CoverageQuery
-	(*Reservation)(nil),           // 8: escrowdb.wire.Reservation
-	(*ReservationOutcome)(nil),    // 9: escrowdb.wire.ReservationOutcome
-	(*StatementQuery)(nil),        // 10: escrowdb.wire.StatementQuery
-	(*StatementPage)(nil),         // 11: escrowdb.wire.StatementPage
-	(*CutOff)(nil),                // 12: escrowdb.wire.CutOff
-	(*ListingPosition)(nil),       // 13: escrowdb.wire.ListingPosition
-	(*ListingPage)(nil),           // 14: escrowdb.wire.ListingPage
-	(*Partition)(nil),             // 15: escrowdb.wire.Partition
-	(*AccountRange)(nil),          // 16: escrowdb.wire.AccountRange
-	(*AccountListing)(nil),        // 17: escrowdb.wire.AccountListing
-	(*AccountPage)(nil),           // 18: escrowdb.wire.AccountPage
-	(*FeedPage)(nil),              // 19: escrowdb.wire.FeedPage
-	(*Response)(nil),              // 20: escrowdb.wire.Response
-	(*AccountState)(nil),          // 21: escrowdb.wire.AccountState
-	(*ResolvedPayee)(nil),         // 22: escrowdb.wire.ResolvedPayee
-	(*Position)(nil),              // 23: escrowdb.wire.Position
-	(*CurrencySums)(nil),          // 24: escrowdb.wire.CurrencySums
-	(*ShardAudit)(nil),            // 25: escrowdb.wire.ShardAudit
-	(*KeyQuery)(nil),              // 26: escrowdb.wire.KeyQuery
-	(*FoundPosting)(nil),          // 27: escrowdb.wire.FoundPosting
-	nil,                           // 28: escrowdb.wire.Replay.ReturningAmountsEntry
-	(*v1.Payee)(nil),              // 29: escrowdb.v1.Payee
-	(*v1.ReadStreamRequest)(nil),  // 30: escrowdb.v1.ReadStreamRequest
-	(v1.Reason)(0),                // 31: escrowdb.v1.Reason
-	(*v1.AdjustedHold)(nil),       // 32: escrowdb.v1.AdjustedHold
-	(*v1.HoldSettlement)(nil),     // 33: escrowdb.v1.HoldSettlement
-	(*v1.ReplayedRegions)(nil),    // 34: escrowdb.v1.ReplayedRegions
-	(*v1.ShareForwarding)(nil),    // 35: escrowdb.v1.ShareForwarding
-	(*v1.Transaction)(nil),        // 36: escrowdb.v1.Transaction
-	(*timestamppb.Timestamp)(nil), // 37: google.protobuf.Timestamp
-	(*v1.Statement)(nil),          // 38: escrowdb.v1.Statement
-	(*v1.Hold)(nil),               // 39: escrowdb.v1.Hold
-	(*v1.Payment)(nil),            // 40: escrowdb.v1.Payment
-	(*v1.Entry)(nil),              // 41: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 42: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 43: escrowdb.v1.NodeStatus
-	(*v1.RegionProgress)(nil),     // 44: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil), // 45: escrowdb.v1.ReadStreamResponse
-	(v1.ReplayOutcome)(0),         // 46: escrowdb.v1.ReplayOutcome
-	(*v1.PeriodDigestList)(nil),   // 47: escrowdb.v1.PeriodDigestList
-	(*v1.UnpaidAdvanceList)(nil),  // 48: escrowdb.v1.UnpaidAdvanceList
-	(*v1.Timing)(nil),             // 49: escrowdb.v1.Timing
-	(*v1.ErrorDetails)(nil),       // 50: escrowdb.v1.ErrorDetails
-	(*v1.Freeze)(nil),             // 51: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),      // 52: escrowdb.v1.PlacementHint
-	(*v1.Closure)(nil),            // 53: escrowdb.v1.Closure
+	(Operation)(0),                 // 0: escrowdb.wire.Operation
+	(Code)(0),                      // 1: escrowdb.wire.Code
+	(*Request)(nil),                // 2: escrowdb.wire.Request
+	(*SessionRead)(nil),            // 3: escrowdb.wire.SessionRead
+	(*Replay)(nil),                 // 4: escrowdb.wire.Replay
+	(*Hint)(nil),                   // 5: escrowdb.wire.Hint
+	(*Terms)(nil),                  // 6: escrowdb.wire.Terms
+	(*CoverageQuery)(nil),          // 7: escrowdb.wire.CoverageQuery
+	(*Reservation)(nil),            // 8: escrowdb.wire.Reservation
+	(*ReservationOutcome)(nil),     // 9: escrowdb.wire.ReservationOutcome
+	(*StatementQuery)(nil),         // 10: escrowdb.wire.StatementQuery
+	(*StatementPage)(nil),          // 11: escrowdb.wire.StatementPage
+	(*CutOff)(nil),                 // 12: escrowdb.wire.CutOff
+	(*ListingPosition)(nil),        // 13: escrowdb.wire.ListingPosition
+	(*ListingPage)(nil),            // 14: escrowdb.wire.ListingPage
+	(*Partition)(nil),              // 15: escrowdb.wire.Partition
+	(*AccountRange)(nil),           // 16: escrowdb.wire.AccountRange
+	(*AccountListing)(nil),         // 17: escrowdb.wire.AccountListing
+	(*AccountPage)(nil),            // 18: escrowdb.wire.AccountPage
+	(*FeedPage)(nil),               // 19: escrowdb.wire.FeedPage
+	(*Response)(nil),               // 20: escrowdb.wire.Response
+	(*AccountState)(nil),           // 21: escrowdb.wire.AccountState
+	(*ResolvedPayee)(nil),          // 22: escrowdb.wire.ResolvedPayee
+	(*Position)(nil),               // 23: escrowdb.wire.Position
+	(*CurrencySums)(nil),           // 24: escrowdb.wire.CurrencySums
+	(*ShardAudit)(nil),             // 25: escrowdb.wire.ShardAudit
+	(*KeyQuery)(nil),               // 26: escrowdb.wire.KeyQuery
+	(*FoundPosting)(nil),           // 27: escrowdb.wire.FoundPosting
+	nil,                            // 28: escrowdb.wire.Replay.ReturningAmountsEntry
+	(*v1.Payee)(nil),               // 29: escrowdb.v1.Payee
+	(*v1.ReadStreamRequest)(nil),   // 30: escrowdb.v1.ReadStreamRequest
+	(v1.Reason)(0),                 // 31: escrowdb.v1.Reason
+	(*v1.AdjustedHold)(nil),        // 32: escrowdb.v1.AdjustedHold
+	(*v1.HoldSettlement)(nil),      // 33: escrowdb.v1.HoldSettlement
+	(*v1.ReplayedRegions)(nil),     // 34: escrowdb.v1.ReplayedRegions
+	(*v1.ShareForwarding)(nil),     // 35: escrowdb.v1.ShareForwarding
+	(*v1.Transaction)(nil),         // 36: escrowdb.v1.Transaction
+	(*timestamppb.Timestamp)(nil),  // 37: google.protobuf.Timestamp
+	(*v1.Statement)(nil),           // 38: escrowdb.v1.Statement
+	(*v1.Hold)(nil),                // 39: escrowdb.v1.Hold
+	(*v1.Payment)(nil),             // 40: escrowdb.v1.Payment
+	(*v1.Entry)(nil),               // 41: escrowdb.v1.Entry
+	(*v1.Audit)(nil),               // 42: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),          // 43: escrowdb.v1.NodeStatus
+	(*v1.RegionProgress)(nil),      // 44: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil),  // 45: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),          // 46: escrowdb.v1.ReplayOutcome
+	(*v1.PeriodDigestList)(nil),    // 47: escrowdb.v1.PeriodDigestList
+	(*v1.UnpaidAdvanceList)(nil),   // 48: escrowdb.v1.UnpaidAdvanceList
+	(*v1.LateRestrictionList)(nil), // 49: escrowdb.v1.LateRestrictionList
+	(*v1.Timing)(nil),              // 50: escrowdb.v1.Timing
+	(*v1.ErrorDetails)(nil),        // 51: escrowdb.v1.ErrorDetails
+	(*v1.Freeze)(nil),              // 52: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),       // 53: escrowdb.v1.PlacementHint
+	(*v1.Closure)(nil),             // 54: escrowdb.v1.Closure
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
@@ -3533,21 +3543,22 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	27, // 52: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
 	47, // 53: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
 	48, // 54: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	14, // 55: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	18, // 56: escrowdb.wire.Response.account_page:type_name -> escrowdb.wire.AccountPage
-	9,  // 57: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
-	49, // 58: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
-	50, // 59: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
-	51, // 60: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	52, // 61: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	53, // 62: escrowdb.wire.AccountState.closure:type_name -> escrowdb.v1.Closure
-	15, // 63: escrowdb.wire.Position.feed_partition:type_name -> escrowdb.wire.Partition
-	24, // 64: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	49, // 55: escrowdb.wire.Response.late_restrictions:type_name -> escrowdb.v1.LateRestrictionList
+	14, // 56: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	18, // 57: escrowdb.wire.Response.account_page:type_name -> escrowdb.wire.AccountPage
+	9,  // 58: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
+	50, // 59: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
+	51, // 60: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
+	52, // 61: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	53, // 62: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	54, // 63: escrowdb.wire.AccountState.closure:type_name -> escrowdb.v1.Closure
+	15, // 64: escrowdb.wire.Position.feed_partition:type_name -> escrowdb.wire.Partition
+	24, // 65: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

@@ -3,10 +3,12 @@ package ledger
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
@@ -31,6 +33,9 @@ type Forwarding struct {
 	SuccessorShard   int
 	SuccessorKey     postings.AccountKey
 	Annotation       []byte
+	// A RestrictionTimestamp selects the closure by FindClosureBefore, and leaves KeptAmount. See pb.LateRestriction.
+	RestrictionTimestamp cut.Timestamp
+	KeptAmount           int64
 }
 
 // ForwardingResult answers one Forwarding. Amount is 0 if there was nothing to forward.
@@ -45,7 +50,7 @@ func AppendForwarding(entry []byte, command *Forwarding) []byte {
 	entry = binary.AppendUvarint(append(entry, commandForwarding), uint64(command.Account))
 	entry = binary.LittleEndian.AppendUint64(append(entry, byte(command.ClosureOrigin)), command.ClosureTimestamp)
 	entry = binary.AppendUvarint(binary.AppendUvarint(entry, uint64(command.SuccessorShard)), uint64(command.SuccessorKey))
-	return codec.AppendBytes(entry, command.Annotation)
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(codec.AppendBytes(entry, command.Annotation), command.RestrictionTimestamp), uint64(command.KeptAmount))
 }
 
 // GetForwardingResults is GetResults for the Forwarding commands.
@@ -54,25 +59,52 @@ func (l *Ledger) GetForwardingResults() []ForwardingResult { return l.forwarding
 // GetForwardableAmount returns what a Forwarding would transfer now. It leaves what a transaction has reserved. A region that is being
 // retired grants its shares to another, which forwards them.
 func (l *Ledger) GetForwardableAmount(key postings.AccountKey) int64 {
-	if l.pendingSplit != nil || !l.History.GetLifecycles().IsOpen(l.options.Region) ||
-		!l.Accounts.HasAccount(key) || l.Accounts.IsForeign(key) || l.Accounts.GetRow(key).IsFrozen() {
+	if !l.Accounts.HasAccount(key) || l.Accounts.IsForeign(key) || l.Accounts.GetRow(key).IsFrozen() {
+		return 0
+	}
+	return l.GetClosedShare(key)
+}
+
+// GetClosedShare is GetForwardableAmount for one of the shard's own accounts, whether or not it is frozen.
+func (l *Ledger) GetClosedShare(key postings.AccountKey) int64 {
+	if l.pendingSplit != nil || !l.History.GetLifecycles().IsOpen(l.options.Region) {
 		return 0
 	}
 	return max(0, l.getSpendableShare(key).Clamp())
+}
+
+// FindClosureBefore returns the closure under which this region forwarded an account just before timestamp. There is none if the account had
+// a freeze by then, or has one of this region, whose timestamp may be that of a replay.
+func (l *Ledger) FindClosureBefore(key postings.AccountKey, timestamp cut.Timestamp) (accounts.Closure, bool) {
+	closures := l.Accounts.ListClosures(key)
+	index := slices.IndexFunc(closures, func(closure accounts.Closure) bool { return closure.DecisionTime < timestamp })
+	isBlocking := func(freeze postings.Freeze) bool {
+		return freeze.Timestamp < timestamp || freeze.Origin == l.options.Region
+	}
+	if index < 0 || l.Accounts.IsForeign(key) || l.Accounts.GetFreezeRegister(key).Frozen || slices.ContainsFunc(l.Accounts.GetFreezeList(key), isBlocking) {
+		return accounts.Closure{}, false
+	}
+	return closures[index], true
 }
 
 func (l *Ledger) applyForwarding(reader *codec.Reader) error {
 	command := Forwarding{
 		postings.AccountKey(reader.ReadUvarint(math.MaxUint32)), int(reader.ReadUint8()), reader.ReadUint64(),
 		int(reader.ReadUvarint(uint64(l.CountShards() - 1))), postings.AccountKey(reader.ReadUvarint(math.MaxUint32)), reader.ReadBytes(),
+		reader.ReadUint64(), int64(reader.ReadUvarint(math.MaxInt64)),
 	}
 	if err := reader.Err(); err != nil {
 		return err
 	}
 	result := ForwardingResult{Account: command.Account, SuccessorShard: command.SuccessorShard}
 	closure, isClosed := l.Accounts.FindClosure(command.Account)
+	getAmount := l.GetForwardableAmount
+	if command.RestrictionTimestamp != 0 {
+		closure, isClosed = l.FindClosureBefore(command.Account, command.RestrictionTimestamp)
+		getAmount = l.GetClosedShare
+	}
 	if isClosed && closure.Origin == command.ClosureOrigin && closure.Timestamp == command.ClosureTimestamp {
-		result.Amount = l.GetForwardableAmount(command.Account)
+		result.Amount = max(0, getAmount(command.Account)-command.KeptAmount)
 	}
 	if l.forwardings = append(l.forwardings, result); result.Amount == 0 {
 		return nil

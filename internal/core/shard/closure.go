@@ -32,6 +32,18 @@ func (l *Leader) resolveSuccessor(operation *call.Operation) {
 	})
 }
 
+// replyWithLateRestrictions waits for the other regions, since a restored one gets their latest postings only after its start.
+func (l *Leader) replyWithLateRestrictions(operation *call.Operation, response *wire.Response) {
+	if !l.ledger.Accounts.HasClosures() {
+		l.reply(operation, response)
+		return
+	}
+	l.barrier.AwaitReachablePeers(operation, func() {
+		response.LateRestrictions = l.shareForwarder.ListLateRestrictions()
+		l.reply(operation, response)
+	})
+}
+
 // replyAfterForwarding answers a replay's request to forward the shares. Its round brings the credits of the previous one.
 func (l *Leader) replyAfterForwarding(operation *call.Operation, response *wire.Response) {
 	l.creditBarrier.AwaitRound(operation.Deadline, func() {

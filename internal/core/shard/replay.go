@@ -100,6 +100,10 @@ func (l *Leader) lookUpUnanswered(operation *call.Operation) {
 	if response.ReplayOutcome = pb.ReplayOutcome_unanswered; operation.Replay.ListsPeriodDigests {
 		response.PeriodDigests = l.ledger.Restores.ListPeriodDigests()
 	}
+	if operation.Replay.ShareForwarding.GetListsLateRestrictions() {
+		l.creditBarrier.AwaitRound(operation.Deadline, func() { l.replyWithLateRestrictions(operation, response) })
+		return
+	}
 	if operation.Replay.ShareForwarding != nil {
 		l.replyAfterForwarding(operation, response)
 		return

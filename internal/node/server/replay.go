@@ -156,6 +156,8 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		return newFieldError("replayed_regions.account_ids length", len(source.ReplayedRegions.AccountIds), "expected at most %d", MaxReplayWrites)
 	case len(source.GetShareForwarding().GetExceptAccountIds()) > MaxExceptAccountIDs:
 		return newFieldError("share_forwarding.except_account_ids length", len(source.ShareForwarding.ExceptAccountIds), "expected at most %d", MaxExceptAccountIDs)
+	case source.GetShareForwarding().GetLateRestriction().GetKeptAmount() < 0:
+		return newFieldError("share_forwarding.late_restriction.kept_amount", source.ShareForwarding.LateRestriction.KeptAmount, "expected at least 0")
 	case source.GetReturningAmount() < 0 || (source.GetReturningAmount() > 0 && source.HoldRemaining != nil):
 		return newFieldError("returning_amount", source.GetReturningAmount(), "expected at least 0, and only without hold_remaining")
 	case answer == nil && source.HoldRemaining == nil && adjusted == nil && settlement == nil:
@@ -245,12 +247,14 @@ func RenderReplay(response *wire.Response) *pb.ReplayResult {
 		return &pb.ReplayResult{
 			Outcome: response.ReplayOutcome, Answer: answer, PeriodDigests: response.PeriodDigests, IsHoldReleased: response.IsHoldReleased,
 			UnpaidAdvances: response.UnpaidAdvances, AccountKey: response.AccountKey, ForwardedCount: response.ForwardedCount,
+			LateRestrictions: response.LateRestrictions,
 		}
 	case response.ReplayOutcome != pb.ReplayOutcome_outcome_unspecified:
 		return &pb.ReplayResult{
 			Outcome: response.ReplayOutcome, Message: response.Message, PeriodDigests: response.PeriodDigests, SurvivingTimestamp: response.SurvivingTimestamp,
 			PaymentChecksum: response.PaymentChecksum, AccountKey: response.AccountKey, UnpaidAdvances: response.UnpaidAdvances,
-			ForwardedCount: response.ForwardedCount,
+			ForwardedCount:   response.ForwardedCount,
+			LateRestrictions: response.LateRestrictions,
 		}
 	case response.Code == wire.Code_OK:
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_skipped}

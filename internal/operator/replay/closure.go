@@ -33,18 +33,26 @@ func findForwardingEnds(writes []*Write) map[*Write]bool {
 	return ends
 }
 
-// sendWithForwarding is sendWithExpiries, but forwards the share of an account before each write of r.endsForwarding, unless a debit or a
-// hold of that account may still need it.
+// mayNeedShare reports whether a debit or a hold of an account may still need its share, which must then not be forwarded.
+func (r *replayer) mayNeedShare(accountID string) bool {
+	return r.wasUnfunded[accountID] || len(r.holds[accountID]) > 0
+}
+
+// sendWithForwarding is sendWithExpiries, but forwards the share of an account before each write of r.endsForwarding, and at each of
+// r.lateRestrictions.
 func (r *replayer) sendWithForwarding(writes []*Write) (results []*pb.ReplayResult, _ error) {
 	for len(results) < len(writes) {
 		first, end := writes[len(results)], len(results)+1
-		if r.endsForwarding[first] && r.cluster.IsClosed(first.region) && !r.wasUnfunded[first.Account] && len(r.holds[first.Account]) == 0 {
+		if _, err := r.forwardBefore(first.region, first.timestamp); err != nil {
+			return nil, err
+		}
+		if r.endsForwarding[first] && r.cluster.IsClosed(first.region) && !r.mayNeedShare(first.Account) {
 			message := &pb.AnsweredWrite{ShareForwarding: &pb.ShareForwarding{OnlyAccountId: first.Account}}
 			if _, err := r.callShard(first.region, ids.GetShard(first.Account, r.cluster.ShardCount), message); err != nil {
 				return nil, err
 			}
 		}
-		for end < len(writes) && !r.endsForwarding[writes[end]] {
+		for end < len(writes) && !r.endsForwarding[writes[end]] && !r.followsLateRestriction(first.region, writes[end].timestamp) {
 			end++
 		}
 		sent, err := r.sendWithExpiries(writes[len(results):end])

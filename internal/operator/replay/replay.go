@@ -67,6 +67,8 @@ type replayer struct {
 	// endsForwarding has the result of findForwardingEnds, and wasUnfunded the accounts that have had an unfunded write.
 	endsForwarding map[*Write]bool
 	wasUnfunded    map[string]bool
+	// lateRestrictions has, by region and in the order of their timestamps, those that the replay has yet to pass.
+	lateRestrictions map[int][]*pb.LateRestriction
 	// counts is Report.Counts.
 	counts map[string]int
 }
@@ -125,7 +127,7 @@ func (r *replayer) replayWrites() ([]Problem, error) {
 	slices.SortStableFunc(r.answered, compareTimestamps)
 	r.holds = listUnclosedHolds(listHoldHistories(r.answered))
 	r.endsForwarding, r.wasUnfunded = findForwardingEnds(r.answered), map[string]bool{}
-	writeProblems, err := r.sendWrites(r.answered, r.counts)
+	writeProblems, err := r.sendAnswered()
 	var problems []Problem
 	for hasForwarded := true; hasForwarded && err == nil; {
 		if writeProblems, err = runSteps(writeProblems, r.recordSummarizedReplays, r.fundTemporaryDebits); err == nil {

@@ -7,7 +7,7 @@ func init() {
 			{"core/ledger/write.go", "if account.IsClosed() && ", "if false && "},
 		}},
 		plantedBug{"last_arriving_closure_holds", "partition", []substitution{
-			{"core/ledger/accounts/closure.go", "current.Origin)) >= 0 {", "current.Origin)) >= -1 {"},
+			{"core/ledger/accounts/closure.go", "slices.Insert(closures, index, next)", "slices.Insert(closures, 0, next)"},
 		}},
 		plantedBug{"forward_frozen_account", "partition", []substitution{
 			{"core/ledger/accounts/closure.go", " && !account.IsFrozen() {", " {"},
@@ -40,5 +40,7 @@ func init() {
 	)
 	scenarioBugs = append(scenarioBugs, plantedBug{"closed_region_forwards", "", []substitution{
 		{forwarder, "if !f.Cluster.IsClosed(f.Region) {", "if true {"},
+	}}, plantedBug{"second_replay_forwards_later_credit", "", []substitution{
+		{"core/ledger/closure.go", "getAmount(command.Account)-command.KeptAmount", "getAmount(command.Account)"},
 	}})
 }

@@ -113,7 +113,7 @@ func TestSimulatorCatchesBug(t *testing.T) {
 	}
 }
 
-const scenarioTestPattern = "^(TestScenarios|TestDecider.*|TestBalanceOfAFrozenPayer.*|TestClosedRegionKeepsAShare.*|TestDurableTransferSurvives.*|TestRepeat(OfEveryKind|FindsArchived).*|TestCopiesThatCross.*|TestOverwrittenAttempt.*|TestFirstTokenOfAReleasedHold.*|TestLeadersLeaveASilentHub.*|TestSessionReadsMove.*|TestPagesOfHolds.*|TestRequestsThatOvertakeACredit|TestOverloadOfAllLeadersMovesNone|TestEquallySlow.*|TestShardCommitsWithin.*|TestDeferralEnds.*|TestWithdrawal(s|Selects).*|TestDebitsOfADryPayer.*|TestMostDebitsOfAnOverdrawn.*|TestPayrollDelays.*|TestOverdueHoldsBehind.*|TestClientsWithoutABacklog.*|TestStallsDoNotShrink.*|TestCatchUp(Is|Outruns).*|TestOlderDebitKeeps.*|TestFailoverRegionServes.*|TestLossOfAZone.*|TestPlannerWaitsForAllReports.*|TestStallingGateway.*)$"
+const scenarioTestPattern = "^(TestScenarios|TestDecider.*|TestBalanceOfAFrozenPayer.*|TestClosedRegionKeepsAShare.*|TestReplayForwardsEarlierCredits.*|TestDurableTransferSurvives.*|TestRepeat(OfEveryKind|FindsArchived).*|TestCopiesThatCross.*|TestOverwrittenAttempt.*|TestFirstTokenOfAReleasedHold.*|TestLeadersLeaveASilentHub.*|TestSessionReadsMove.*|TestPagesOfHolds.*|TestRequestsThatOvertakeACredit|TestOverloadOfAllLeadersMovesNone|TestEquallySlow.*|TestShardCommitsWithin.*|TestDeferralEnds.*|TestWithdrawal(s|Selects).*|TestDebitsOfADryPayer.*|TestMostDebitsOfAnOverdrawn.*|TestPayrollDelays.*|TestOverdueHoldsBehind.*|TestClientsWithoutABacklog.*|TestStallsDoNotShrink.*|TestCatchUp(Is|Outruns).*|TestOlderDebitKeeps.*|TestFailoverRegionServes.*|TestLossOfAZone.*|TestPlannerWaitsForAllReports.*|TestStallingGateway.*)$"
 
 func TestScenarioCatchesBug(t *testing.T) {
 	if testing.Short() {

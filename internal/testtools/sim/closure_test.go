@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -112,14 +113,69 @@ func TestSummarizedForwardingTransferNeedsNoReplay(t *testing.T) {
 	require.Equal(t, "9105", f.readAccount("us.a").Balance)
 }
 
-func TestReplayOfADebitAfterAnotherRegionHasReplacedTheSuccessor(t *testing.T) {
-	t.Parallel()
-	f := startReplayFixture(t, `create_account {id: "us.closed" currency: "USD"}`, `close_account {account_id: "us.closed" id: "us.closure" successor: "us.b"}`)
+var lateRestrictions = map[string]string{
+	"closure": `close_account {account_id: "us.closed" id: "eu.closure" successor: "us.a"}`,
+	"freeze":  `freeze_account {account_id: "us.closed" id: "eu.freeze"}`,
+}
+
+func startClosedReplayFixture(t *testing.T) replayFixture {
+	return startReplayFixture(t, `create_account {id: "us.closed" currency: "USD"}`, `close_account {account_id: "us.closed" id: "us.closure" successor: "us.b"}`)
+}
+
+// confirmForwardedDeposit deposits 100 to us.closed, and withdraws 70 of that from its successor.
+func (f replayFixture) confirmForwardedDeposit() []*replayedWrite {
 	deposit := f.confirmWrite(`deposit {account_id: "us.closed" id: "us.deposit" amount: 100}`)
 	f.runFor(time.Second)
-	debit := f.confirmWrite(`withdraw {account_id: "us.b" id: "us.debit" amount: 100}`)
-	f.confirmWrites(regionEU, `close_account {account_id: "us.closed" id: "eu.closure" successor: "us.a"}`)
+	return []*replayedWrite{deposit, f.confirmWrite(`withdraw {account_id: "us.b" id: "us.debit" amount: 70}`)}
+}
+
+// A credit after the restriction is subject to it, also in a second replay.
+func TestReplayForwardsEarlierCreditsWithoutAnotherRegionsRestriction(t *testing.T) {
+	t.Parallel()
+	for name, restriction := range lateRestrictions {
+		for _, laterAmount := range []int{0, 5} {
+			t.Run(fmt.Sprint(name, laterAmount), func(t *testing.T) {
+				t.Parallel()
+				f := startClosedReplayFixture(t)
+				writes := f.confirmForwardedDeposit()
+				f.runFor(time.Second)
+				f.confirmWrites(regionEU, restriction)
+				if f.runFor(time.Second); laterAmount > 0 {
+					writes = append(writes, f.confirmWrite(fmt.Sprintf(`deposit {account_id: "us.closed" id: "us.later" amount: %d}`, laterAmount)))
+				}
+				f.loseAndRestore()
+				for range 2 {
+					require.Empty(t, f.replayLines(writes...))
+					require.Equal(t, "30", f.readAccount("us.b").Balance)
+					require.Equal(t, fmt.Sprint(laterAmount), f.readAccount("us.closed").Balance)
+				}
+			})
+		}
+	}
+}
+
+// The record does not tell whether us had applied the closure of eu when it took the deposit.
+func TestReplayOfACreditAfterARestrictionThatItsRegionHadNotApplied(t *testing.T) {
+	t.Parallel()
+	f := startClosedReplayFixture(t)
+	f.confirmWrites(regionEU, lateRestrictions["closure"])
+	writes := f.confirmForwardedDeposit()
 	f.loseAndRestore()
-	problems := f.replayLines(deposit, debit)
+	problems := f.replayLines(writes...)
 	knownbugs.ExpectFailure(t, "replay-forwards-to-later-successor", func(t require.TestingT) { require.Empty(t, problems) })
+}
+
+// A restored region gets the postings that the others have made during its outage only after its start.
+func TestReplayWaitsForTheRestrictionsOfTheOutage(t *testing.T) {
+	t.Parallel()
+	f := startClosedReplayFixture(t)
+	writes := f.confirmForwardedDeposit()
+	for _, lost := range f.regions[regionUS].nodes {
+		lost.cutPower()
+	}
+	f.loss.changeIsolation(-1)
+	f.confirmWrites(regionEU, lateRestrictions["freeze"])
+	f.restoreRegion(regionUS, nil)
+	require.Empty(t, f.replayLines(writes...))
+	require.Equal(t, "30", f.readAccount("us.b").Balance)
 }

@@ -3,6 +3,9 @@ package accounts
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
+	"maps"
+	"slices"
 
 	"github.com/google/btree"
 
@@ -11,8 +14,11 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
-// Closure is the closure of an account with the highest DecisionTime and Origin. That is the same in every region, whatever the order
-// of arrival.
+// maxKeptClosures bounds the closures that the table keeps of one account. Only a replay needs more than the first.
+const maxKeptClosures = 4
+
+// Closure is a closure of an account. That with the highest DecisionTime and Origin holds, which is the same in every region, whatever
+// the order of arrival.
 type Closure struct {
 	Origin int
 	// Timestamp is that of the posting. DecisionTime differs from it after a replay.
@@ -21,13 +27,12 @@ type Closure struct {
 	Name, SuccessorID string
 }
 
-func (c *Closure) encode() []byte {
-	encoded := binary.LittleEndian.AppendUint64([]byte{byte(c.Origin)}, c.DecisionTime)
+func (c *Closure) appendTo(encoded []byte) []byte {
+	encoded = binary.LittleEndian.AppendUint64(append(encoded, byte(c.Origin)), c.DecisionTime)
 	return codec.AppendBytes(codec.AppendBytes(binary.AppendVarint(encoded, int64(c.Timestamp-c.DecisionTime)), c.Name), c.SuccessorID)
 }
 
-func decodeClosure(encoded []byte) Closure {
-	reader := codec.NewReader(encoded)
+func readClosure(reader *codec.Reader) Closure {
 	closure := Closure{Origin: int(reader.ReadUint8()), DecisionTime: reader.ReadUint64()}
 	closure.Timestamp = closure.DecisionTime + uint64(reader.ReadVarint())
 	closure.Name, closure.SuccessorID = string(reader.ReadBytes()), string(reader.ReadBytes())
@@ -36,6 +41,7 @@ func decodeClosure(encoded []byte) Closure {
 
 // closureTable has the accounts with rowClosed.
 type closureTable struct {
+	// encoded has each account's ListClosures.
 	encoded map[postings.AccountKey][]byte
 	// forwardable has those that are not frozen, and have a stored local share. Every replica keeps it, so no leader scans for them.
 	forwardable *btree.BTreeG[postings.AccountKey]
@@ -49,24 +55,50 @@ func newClosureTable() closureTable {
 // IsClosed reports whether the account has a closure.
 func (r Row) IsClosed() bool { return r[2]&rowClosed != 0 }
 
-// FindClosure returns the closure of an account, if it has one.
+// ListClosures returns the latest closures of an account, latest first.
+func (t *Table) ListClosures(key postings.AccountKey) (closures []Closure) {
+	for reader := codec.NewReader(t.closures.encoded[key]); reader.HasMore() && reader.Err() == nil; {
+		closures = append(closures, readClosure(&reader))
+	}
+	return closures
+}
+
+// HasClosures reports whether any account is closed.
+func (t *Table) HasClosures() bool { return len(t.closures.encoded) > 0 }
+
+// IterateClosed yields the closed accounts in no order.
+func (t *Table) IterateClosed() iter.Seq[postings.AccountKey] { return maps.Keys(t.closures.encoded) }
+
+// FindClosure returns the closure that holds for an account, if it has one.
 func (t *Table) FindClosure(key postings.AccountKey) (Closure, bool) {
 	if encoded := t.closures.encoded[key]; encoded != nil {
-		return decodeClosure(encoded), true
+		reader := codec.NewReader(encoded)
+		return readClosure(&reader), true
 	}
 	return Closure{}, false
 }
 
-// GetEncodedClosure is FindClosure without decoding. The caller must not modify the result.
+// GetEncodedClosure is ListClosures without decoding. The caller must not modify the result.
 func (t *Table) GetEncodedClosure(key postings.AccountKey) []byte { return t.closures.encoded[key] }
 
 // MergeClosure must be called with each confirmed closure, before its ApplyChanges.
 func (t *Table) MergeClosure(record *postings.Record, account Row) {
 	next := Closure{record.Origin, record.GetDecisionTime(), record.Timestamp, record.PaymentName.String(), string(record.Detail)}
-	if current, _ := t.FindClosure(record.Account); cmp.Or(cmp.Compare(next.DecisionTime, current.DecisionTime), cmp.Compare(next.Origin, current.Origin)) >= 0 {
-		account[2] |= rowClosed
-		t.closures.encoded[record.Account] = next.encode()
+	closures := t.ListClosures(record.Account)
+	index, found := slices.BinarySearchFunc(closures, next, func(a, b Closure) int {
+		return cmp.Or(cmp.Compare(b.DecisionTime, a.DecisionTime), cmp.Compare(b.Origin, a.Origin))
+	})
+	if found {
+		closures[index] = next
+	} else {
+		closures = slices.Insert(closures, index, next)
 	}
+	var encoded []byte
+	for _, closure := range closures[:min(len(closures), maxKeptClosures)] {
+		encoded = closure.appendTo(encoded)
+	}
+	account[2] |= rowClosed
+	t.closures.encoded[record.Account] = encoded
 }
 
 // updateForwardable must follow each change of the local share or the freezes of a closed account.

@@ -119,6 +119,7 @@ const (
 
 type ownerWaiter struct {
 	operation *call.Operation
+	// accountID is empty for AwaitReachablePeers.
 	accountID string
 	ticket    Ticket
 	resume    func()
@@ -359,6 +360,15 @@ func (b *Barrier) AwaitOwner(operation *call.Operation, accountID string, resume
 		resume()
 		return
 	}
+	b.addWaiter(operation, accountID, resume)
+}
+
+// AwaitReachablePeers calls resume once the shard has every posting that a reachable peer confirmed before now.
+func (b *Barrier) AwaitReachablePeers(operation *call.Operation, resume func()) {
+	b.addWaiter(operation, "", resume)
+}
+
+func (b *Barrier) addWaiter(operation *call.Operation, accountID string, resume func()) {
 	operation.CrossRegion = true
 	ticket := b.IssueTicket()
 	b.RequestBarrier(ticket)
@@ -374,6 +384,15 @@ func (b *Barrier) PollAnswers(onCovered func()) {
 		b.recordCoveredAnswers(&b.peers[peer], applied, onCovered)
 	}
 	b.waiters.Poll(b.turn.Now, func(waiter ownerWaiter) bool {
+		if waiter.accountID == "" {
+			isPending := b.IsPending(waiter.ticket)
+			if isPending {
+				b.RequestBarrier(waiter.ticket)
+			} else {
+				waiter.resume()
+			}
+			return !isPending
+		}
 		owner := b.turn.GetOwner(waiter.accountID)
 		switch state := b.getPeerState(waiter.ticket, owner); {
 		case state == peerCovered:

@@ -77,6 +77,8 @@ type attempt struct {
 	key       postings.AccountKey
 	accountID string
 	closure   accounts.Closure
+	// restriction is nil unless a replay forwards in the state before it.
+	restriction *pb.LateRestriction
 	// successor is nil until it is resolved. chain has its ID, and then those of its successors that have been asked for.
 	successor *wire.ResolvedPayee
 	chain     []string
@@ -102,6 +104,9 @@ func (f *Forwarder) StartReplayPass(request *pb.ShareForwarding, deadline time.D
 	}
 	f.pass, f.nextKey = next, 0
 	clear(f.failed)
+	if next.isSearched = request.LateRestriction != nil; next.isSearched {
+		f.forwardBefore(request.LateRestriction)
+	}
 }
 
 // Tick starts the attempts that are due.
@@ -186,7 +191,8 @@ func (f *Forwarder) proposeTransfer(a *attempt) {
 		open.Entry = ledger.AppendForwarding(open.Entry, &ledger.Forwarding{
 			Account: a.key, ClosureOrigin: a.closure.Origin, ClosureTimestamp: a.closure.Timestamp,
 			SuccessorShard: shard, SuccessorKey: postings.AccountKey(a.successor.Key),
-			Annotation: annotation.Encode(postings.FormatID(f.Cluster, a.closure.Origin, a.closure.Name), nil),
+			Annotation:           annotation.Encode(postings.FormatID(f.Cluster, a.closure.Origin, a.closure.Name), nil),
+			RestrictionTimestamp: a.restriction.GetTimestamp(), KeptAmount: a.restriction.GetKeptAmount(),
 		})
 	}
 }
