@@ -6168,8 +6168,12 @@ type ShareForwarding struct {
 	ExceptAccountIds []string `protobuf:"bytes,1,rep,name=except_account_ids,json=exceptAccountIds,proto3" json:"except_account_ids,omitempty"`
 	// If set, all other accounts keep theirs.
 	OnlyAccountId string `protobuf:"bytes,2,opt,name=only_account_id,json=onlyAccountId,proto3" json:"only_account_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Forward nothing, but return the shard's late_restrictions.
+	ListsLateRestrictions bool `protobuf:"varint,3,opt,name=lists_late_restrictions,json=listsLateRestrictions,proto3" json:"lists_late_restrictions,omitempty"`
+	// Forward only its account, in the state before it.
+	LateRestriction *LateRestriction `protobuf:"bytes,4,opt,name=late_restriction,json=lateRestriction,proto3,oneof" json:"late_restriction,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShareForwarding) Reset() {
@@ -6216,6 +6220,127 @@ func (x *ShareForwarding) GetOnlyAccountId() string {
 	return ""
 }
 
+func (x *ShareForwarding) GetListsLateRestrictions() bool {
+	if x != nil {
+		return x.ListsLateRestrictions
+	}
+	return false
+}
+
+func (x *ShareForwarding) GetLateRestriction() *LateRestriction {
+	if x != nil {
+		return x.LateRestriction
+	}
+	return nil
+}
+
+// The first freeze or further closure of a closed account that another region has made since the restored region's history ends.
+type LateRestriction struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Timestamp uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The restored region's share when it was listed, which stays. So a repeated replay forwards no later credit.
+	KeptAmount    int64 `protobuf:"varint,3,opt,name=kept_amount,json=keptAmount,proto3" json:"kept_amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateRestriction) Reset() {
+	*x = LateRestriction{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateRestriction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateRestriction) ProtoMessage() {}
+
+func (x *LateRestriction) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateRestriction.ProtoReflect.Descriptor instead.
+func (*LateRestriction) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *LateRestriction) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *LateRestriction) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *LateRestriction) GetKeptAmount() int64 {
+	if x != nil {
+		return x.KeptAmount
+	}
+	return 0
+}
+
+type LateRestrictionList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 10,000.
+	Restrictions  []*LateRestriction `protobuf:"bytes,1,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateRestrictionList) Reset() {
+	*x = LateRestrictionList{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateRestrictionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateRestrictionList) ProtoMessage() {}
+
+func (x *LateRestrictionList) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateRestrictionList.ProtoReflect.Descriptor instead.
+func (*LateRestrictionList) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *LateRestrictionList) GetRestrictions() []*LateRestriction {
+	if x != nil {
+		return x.Restrictions
+	}
+	return nil
+}
+
 type PayerAmounts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ByPayer       map[string]int64       `protobuf:"bytes,1,rep,name=by_payer,json=byPayer,proto3" json:"by_payer,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -6225,7 +6350,7 @@ type PayerAmounts struct {
 
 func (x *PayerAmounts) Reset() {
 	*x = PayerAmounts{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6237,7 +6362,7 @@ func (x *PayerAmounts) String() string {
 func (*PayerAmounts) ProtoMessage() {}
 
 func (x *PayerAmounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6250,7 +6375,7 @@ func (x *PayerAmounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayerAmounts.ProtoReflect.Descriptor instead.
 func (*PayerAmounts) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *PayerAmounts) GetByPayer() map[string]int64 {
@@ -6271,7 +6396,7 @@ type ReplayedRegions struct {
 
 func (x *ReplayedRegions) Reset() {
 	*x = ReplayedRegions{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6283,7 +6408,7 @@ func (x *ReplayedRegions) String() string {
 func (*ReplayedRegions) ProtoMessage() {}
 
 func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6296,7 +6421,7 @@ func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayedRegions.ProtoReflect.Descriptor instead.
 func (*ReplayedRegions) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReplayedRegions) GetNames() []string {
@@ -6339,7 +6464,7 @@ type HoldSettlement struct {
 
 func (x *HoldSettlement) Reset() {
 	*x = HoldSettlement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6351,7 +6476,7 @@ func (x *HoldSettlement) String() string {
 func (*HoldSettlement) ProtoMessage() {}
 
 func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6364,7 +6489,7 @@ func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldSettlement.ProtoReflect.Descriptor instead.
 func (*HoldSettlement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *HoldSettlement) GetCaptured() int64 {
@@ -6440,7 +6565,7 @@ type AdjustedHold struct {
 
 func (x *AdjustedHold) Reset() {
 	*x = AdjustedHold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6452,7 +6577,7 @@ func (x *AdjustedHold) String() string {
 func (*AdjustedHold) ProtoMessage() {}
 
 func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6465,7 +6590,7 @@ func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustedHold.ProtoReflect.Descriptor instead.
 func (*AdjustedHold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *AdjustedHold) GetAmount() int64 {
@@ -6506,7 +6631,7 @@ type ReplayWritesRequest struct {
 
 func (x *ReplayWritesRequest) Reset() {
 	*x = ReplayWritesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6518,7 +6643,7 @@ func (x *ReplayWritesRequest) String() string {
 func (*ReplayWritesRequest) ProtoMessage() {}
 
 func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6531,7 +6656,7 @@ func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
 func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
@@ -6562,13 +6687,15 @@ type ReplayResult struct {
 	AccountKey *uint32 `protobuf:"varint,9,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
 	// With share_forwarding: the number of transfers that it has made.
 	ForwardedCount *uint32 `protobuf:"varint,20,opt,name=forwarded_count,json=forwardedCount,proto3,oneof" json:"forwarded_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With share_forwarding.lists_late_restrictions.
+	LateRestrictions *LateRestrictionList `protobuf:"bytes,21,opt,name=late_restrictions,json=lateRestrictions,proto3,oneof" json:"late_restrictions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6580,7 +6707,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6593,7 +6720,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ReplayResult) GetOutcome() ReplayOutcome {
@@ -6666,6 +6793,13 @@ func (x *ReplayResult) GetForwardedCount() uint32 {
 	return 0
 }
 
+func (x *ReplayResult) GetLateRestrictions() *LateRestrictionList {
+	if x != nil {
+		return x.LateRestrictions
+	}
+	return nil
+}
+
 type UnpaidAdvanceList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000, in descending order of amount minus available.
@@ -6676,7 +6810,7 @@ type UnpaidAdvanceList struct {
 
 func (x *UnpaidAdvanceList) Reset() {
 	*x = UnpaidAdvanceList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6688,7 +6822,7 @@ func (x *UnpaidAdvanceList) String() string {
 func (*UnpaidAdvanceList) ProtoMessage() {}
 
 func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6701,7 +6835,7 @@ func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvanceList.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvanceList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *UnpaidAdvanceList) GetAdvances() []*UnpaidAdvance {
@@ -6724,7 +6858,7 @@ type UnpaidAdvance struct {
 
 func (x *UnpaidAdvance) Reset() {
 	*x = UnpaidAdvance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6736,7 +6870,7 @@ func (x *UnpaidAdvance) String() string {
 func (*UnpaidAdvance) ProtoMessage() {}
 
 func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6749,7 +6883,7 @@ func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvance.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *UnpaidAdvance) GetAccountId() string {
@@ -6782,7 +6916,7 @@ type PeriodDigestList struct {
 
 func (x *PeriodDigestList) Reset() {
 	*x = PeriodDigestList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6794,7 +6928,7 @@ func (x *PeriodDigestList) String() string {
 func (*PeriodDigestList) ProtoMessage() {}
 
 func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6807,7 +6941,7 @@ func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigestList.ProtoReflect.Descriptor instead.
 func (*PeriodDigestList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *PeriodDigestList) GetDigests() []*PeriodDigest {
@@ -6832,7 +6966,7 @@ type PeriodDigest struct {
 
 func (x *PeriodDigest) Reset() {
 	*x = PeriodDigest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6844,7 +6978,7 @@ func (x *PeriodDigest) String() string {
 func (*PeriodDigest) ProtoMessage() {}
 
 func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6857,7 +6991,7 @@ func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigest.ProtoReflect.Descriptor instead.
 func (*PeriodDigest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *PeriodDigest) GetAfter() uint64 {
@@ -6898,7 +7032,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6910,7 +7044,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6923,7 +7057,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -6949,7 +7083,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6961,7 +7095,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6974,7 +7108,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -7030,7 +7164,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7042,7 +7176,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7055,7 +7189,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -7104,7 +7238,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7116,7 +7250,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7129,7 +7263,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -7170,7 +7304,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7182,7 +7316,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7195,7 +7329,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -7286,7 +7420,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7298,7 +7432,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7311,7 +7445,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -7520,7 +7654,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7532,7 +7666,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7545,7 +7679,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{82}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -7829,7 +7963,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7841,7 +7975,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7854,7 +7988,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{83}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -7903,7 +8037,7 @@ type ErrorDetails struct {
 
 func (x *ErrorDetails) Reset() {
 	*x = ErrorDetails{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7915,7 +8049,7 @@ func (x *ErrorDetails) String() string {
 func (*ErrorDetails) ProtoMessage() {}
 
 func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7928,7 +8062,7 @@ func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetails.ProtoReflect.Descriptor instead.
 func (*ErrorDetails) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{84}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ErrorDetails) GetCause() ErrorCause {
@@ -7981,7 +8115,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7993,7 +8127,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8006,7 +8140,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{85}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -8055,7 +8189,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8067,7 +8201,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8080,7 +8214,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{86}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -8194,7 +8328,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8206,7 +8340,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8219,7 +8353,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{87}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Timing) GetNode() string {
@@ -8300,7 +8434,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[88]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8312,7 +8446,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[88]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8325,7 +8459,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{88}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -9030,10 +9164,21 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x11_returning_amountB\x10\n" +
 	"\x0e_is_summarizedB\x14\n" +
 	"\x12_returning_amountsB\x13\n" +
-	"\x11_share_forwarding\"g\n" +
+	"\x11_share_forwarding\"\x82\x02\n" +
 	"\x0fShareForwarding\x12,\n" +
 	"\x12except_account_ids\x18\x01 \x03(\tR\x10exceptAccountIds\x12&\n" +
-	"\x0fonly_account_id\x18\x02 \x01(\tR\ronlyAccountId\"\x8d\x01\n" +
+	"\x0fonly_account_id\x18\x02 \x01(\tR\ronlyAccountId\x126\n" +
+	"\x17lists_late_restrictions\x18\x03 \x01(\bR\x15listsLateRestrictions\x12L\n" +
+	"\x10late_restriction\x18\x04 \x01(\v2\x1c.escrowdb.v1.LateRestrictionH\x00R\x0flateRestriction\x88\x01\x01B\x13\n" +
+	"\x11_late_restriction\"o\n" +
+	"\x0fLateRestriction\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
+	"\vkept_amount\x18\x03 \x01(\x03R\n" +
+	"keptAmount\"W\n" +
+	"\x13LateRestrictionList\x12@\n" +
+	"\frestrictions\x18\x01 \x03(\v2\x1c.escrowdb.v1.LateRestrictionR\frestrictions\"\x8d\x01\n" +
 	"\fPayerAmounts\x12A\n" +
 	"\bby_payer\x18\x01 \x03(\v2&.escrowdb.v1.PayerAmounts.ByPayerEntryR\abyPayer\x1a:\n" +
 	"\fByPayerEntry\x12\x10\n" +
@@ -9058,7 +9203,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10amount_timestamp\x18\x04 \x01(\x06R\x0famountTimestamp\"N\n" +
 	"\x13ReplayWritesRequest\x127\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\xb1\x05\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\x9b\x06\n" +
 	"\fReplayResult\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\aoutcome\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x127\n" +
@@ -9070,7 +9215,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x0funpaid_advances\x18\b \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListH\x05R\x0eunpaidAdvances\x88\x01\x01\x12$\n" +
 	"\vaccount_key\x18\t \x01(\rH\x06R\n" +
 	"accountKey\x88\x01\x01\x12,\n" +
-	"\x0fforwarded_count\x18\x14 \x01(\rH\aR\x0eforwardedCount\x88\x01\x01B\t\n" +
+	"\x0fforwarded_count\x18\x14 \x01(\rH\aR\x0eforwardedCount\x88\x01\x01\x12R\n" +
+	"\x11late_restrictions\x18\x15 \x01(\v2 .escrowdb.v1.LateRestrictionListH\bR\x10lateRestrictions\x88\x01\x01B\t\n" +
 	"\a_answerB\x11\n" +
 	"\x0f_period_digestsB\x16\n" +
 	"\x14_surviving_timestampB\x13\n" +
@@ -9078,7 +9224,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x11_payment_checksumB\x12\n" +
 	"\x10_unpaid_advancesB\x0e\n" +
 	"\f_account_keyB\x12\n" +
-	"\x10_forwarded_count\"K\n" +
+	"\x10_forwarded_countB\x14\n" +
+	"\x12_late_restrictions\"K\n" +
 	"\x11UnpaidAdvanceList\x126\n" +
 	"\badvances\x18\x01 \x03(\v2\x1a.escrowdb.v1.UnpaidAdvanceR\badvances\"d\n" +
 	"\rUnpaidAdvance\x12\x1d\n" +
@@ -9387,7 +9534,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 112)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 114)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -9463,270 +9610,275 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*ListConfigurationChangesResponse)(nil), // 71: escrowdb.v1.ListConfigurationChangesResponse
 	(*AnsweredWrite)(nil),                    // 72: escrowdb.v1.AnsweredWrite
 	(*ShareForwarding)(nil),                  // 73: escrowdb.v1.ShareForwarding
-	(*PayerAmounts)(nil),                     // 74: escrowdb.v1.PayerAmounts
-	(*ReplayedRegions)(nil),                  // 75: escrowdb.v1.ReplayedRegions
-	(*HoldSettlement)(nil),                   // 76: escrowdb.v1.HoldSettlement
-	(*AdjustedHold)(nil),                     // 77: escrowdb.v1.AdjustedHold
-	(*ReplayWritesRequest)(nil),              // 78: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 79: escrowdb.v1.ReplayResult
-	(*UnpaidAdvanceList)(nil),                // 80: escrowdb.v1.UnpaidAdvanceList
-	(*UnpaidAdvance)(nil),                    // 81: escrowdb.v1.UnpaidAdvance
-	(*PeriodDigestList)(nil),                 // 82: escrowdb.v1.PeriodDigestList
-	(*PeriodDigest)(nil),                     // 83: escrowdb.v1.PeriodDigest
-	(*ReplayWritesResponse)(nil),             // 84: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 85: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 86: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 87: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 88: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 89: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 90: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 91: escrowdb.v1.OperationBatch
-	(*ErrorDetails)(nil),                     // 92: escrowdb.v1.ErrorDetails
-	(*OperationError)(nil),                   // 93: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 94: escrowdb.v1.Result
-	(*Timing)(nil),                           // 95: escrowdb.v1.Timing
-	(*ResultBatch)(nil),                      // 96: escrowdb.v1.ResultBatch
-	nil,                                      // 97: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 98: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 99: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 100: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 101: escrowdb.v1.CreateTransactionRequest.MetadataEntry
-	nil,                                      // 102: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 103: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 104: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 105: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 106: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 107: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 108: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 109: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 110: escrowdb.v1.CloseAccountRequest.MetadataEntry
-	nil,                                      // 111: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 112: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 113: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 114: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 115: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 116: escrowdb.v1.PayerAmounts.ByPayerEntry
-	nil,                                      // 117: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 118: escrowdb.v1.NodeStatus.CountersEntry
-	nil,                                      // 119: escrowdb.v1.NodeStatus.RegionStatesEntry
-	(*durationpb.Duration)(nil),              // 120: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 121: google.protobuf.Timestamp
+	(*LateRestriction)(nil),                  // 74: escrowdb.v1.LateRestriction
+	(*LateRestrictionList)(nil),              // 75: escrowdb.v1.LateRestrictionList
+	(*PayerAmounts)(nil),                     // 76: escrowdb.v1.PayerAmounts
+	(*ReplayedRegions)(nil),                  // 77: escrowdb.v1.ReplayedRegions
+	(*HoldSettlement)(nil),                   // 78: escrowdb.v1.HoldSettlement
+	(*AdjustedHold)(nil),                     // 79: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 80: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 81: escrowdb.v1.ReplayResult
+	(*UnpaidAdvanceList)(nil),                // 82: escrowdb.v1.UnpaidAdvanceList
+	(*UnpaidAdvance)(nil),                    // 83: escrowdb.v1.UnpaidAdvance
+	(*PeriodDigestList)(nil),                 // 84: escrowdb.v1.PeriodDigestList
+	(*PeriodDigest)(nil),                     // 85: escrowdb.v1.PeriodDigest
+	(*ReplayWritesResponse)(nil),             // 86: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 87: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 88: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 89: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 90: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 91: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 92: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 93: escrowdb.v1.OperationBatch
+	(*ErrorDetails)(nil),                     // 94: escrowdb.v1.ErrorDetails
+	(*OperationError)(nil),                   // 95: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 96: escrowdb.v1.Result
+	(*Timing)(nil),                           // 97: escrowdb.v1.Timing
+	(*ResultBatch)(nil),                      // 98: escrowdb.v1.ResultBatch
+	nil,                                      // 99: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 100: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 101: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 102: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 103: escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	nil,                                      // 104: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 105: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 106: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 107: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 108: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 109: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 110: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 111: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 112: escrowdb.v1.CloseAccountRequest.MetadataEntry
+	nil,                                      // 113: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 114: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 115: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 116: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 117: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 118: escrowdb.v1.PayerAmounts.ByPayerEntry
+	nil,                                      // 119: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 120: escrowdb.v1.NodeStatus.CountersEntry
+	nil,                                      // 121: escrowdb.v1.NodeStatus.RegionStatesEntry
+	(*durationpb.Duration)(nil),              // 122: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 123: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	97,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	99,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
 	3,   // 1: escrowdb.v1.CreateAccountRequest.durability:type_name -> escrowdb.v1.Durability
-	98,  // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	100, // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
 	3,   // 3: escrowdb.v1.DepositRequest.durability:type_name -> escrowdb.v1.Durability
-	99,  // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	101, // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	3,   // 5: escrowdb.v1.WithdrawRequest.durability:type_name -> escrowdb.v1.Durability
 	11,  // 6: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	100, // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	102, // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
 	3,   // 8: escrowdb.v1.TransferRequest.durability:type_name -> escrowdb.v1.Durability
 	13,  // 9: escrowdb.v1.CreateTransactionRequest.legs:type_name -> escrowdb.v1.Leg
-	101, // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	103, // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
 	3,   // 11: escrowdb.v1.CreateTransactionRequest.durability:type_name -> escrowdb.v1.Durability
 	15,  // 12: escrowdb.v1.Transaction.legs:type_name -> escrowdb.v1.LegOutcome
-	120, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	102, // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	122, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	104, // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
 	3,   // 15: escrowdb.v1.CreateHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	120, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	103, // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	122, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	105, // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
 	3,   // 18: escrowdb.v1.AdjustHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	104, // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	106, // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
 	11,  // 20: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
 	3,   // 21: escrowdb.v1.CaptureHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	105, // 22: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	107, // 22: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
 	3,   // 23: escrowdb.v1.VoidHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	106, // 24: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	108, // 24: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
 	3,   // 25: escrowdb.v1.RefundRequest.durability:type_name -> escrowdb.v1.Durability
-	107, // 26: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	109, // 26: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
 	3,   // 27: escrowdb.v1.FreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	108, // 28: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	110, // 28: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
 	3,   // 29: escrowdb.v1.UnfreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	109, // 30: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	111, // 30: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
 	3,   // 31: escrowdb.v1.SetRightsRegionsRequest.durability:type_name -> escrowdb.v1.Durability
-	110, // 32: escrowdb.v1.CloseAccountRequest.metadata:type_name -> escrowdb.v1.CloseAccountRequest.MetadataEntry
+	112, // 32: escrowdb.v1.CloseAccountRequest.metadata:type_name -> escrowdb.v1.CloseAccountRequest.MetadataEntry
 	3,   // 33: escrowdb.v1.CloseAccountRequest.durability:type_name -> escrowdb.v1.Durability
 	0,   // 34: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,   // 35: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
 	26,  // 36: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
 	16,  // 37: escrowdb.v1.WriteResponse.transaction:type_name -> escrowdb.v1.Transaction
 	4,   // 38: escrowdb.v1.GetAccountRequest.consistency:type_name -> escrowdb.v1.Consistency
-	111, // 39: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	112, // 40: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	113, // 39: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	114, // 40: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
 	31,  // 41: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
 	55,  // 42: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
 	30,  // 43: escrowdb.v1.Account.closure:type_name -> escrowdb.v1.Closure
-	121, // 44: escrowdb.v1.Closure.time:type_name -> google.protobuf.Timestamp
+	123, // 44: escrowdb.v1.Closure.time:type_name -> google.protobuf.Timestamp
 	26,  // 45: escrowdb.v1.Closure.regions:type_name -> escrowdb.v1.RegionProgress
-	121, // 46: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	123, // 46: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
 	29,  // 47: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,   // 48: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,   // 49: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,   // 50: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	11,  // 51: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	121, // 52: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	113, // 53: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	121, // 54: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	123, // 52: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	115, // 53: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	123, // 54: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
 	16,  // 55: escrowdb.v1.Payment.transaction:type_name -> escrowdb.v1.Transaction
 	35,  // 56: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
 	41,  // 57: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
 	5,   // 58: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	121, // 59: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	121, // 60: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	114, // 61: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	121, // 62: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	121, // 63: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	121, // 64: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	121, // 65: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	123, // 59: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	123, // 60: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	116, // 61: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	123, // 62: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	123, // 63: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	123, // 64: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	123, // 65: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
 	53,  // 66: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	121, // 67: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	121, // 68: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	121, // 69: escrowdb.v1.ListAccountsRequest.time:type_name -> google.protobuf.Timestamp
+	123, // 67: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	123, // 68: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	123, // 69: escrowdb.v1.ListAccountsRequest.time:type_name -> google.protobuf.Timestamp
 	47,  // 70: escrowdb.v1.ListAccountsResponse.accounts:type_name -> escrowdb.v1.AccountBalance
-	121, // 71: escrowdb.v1.ListAccountsResponse.time:type_name -> google.protobuf.Timestamp
-	121, // 72: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	123, // 71: escrowdb.v1.ListAccountsResponse.time:type_name -> google.protobuf.Timestamp
+	123, // 72: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
 	35,  // 73: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	121, // 74: escrowdb.v1.ListChangesResponse.final_time:type_name -> google.protobuf.Timestamp
-	121, // 75: escrowdb.v1.FeedRewind.time:type_name -> google.protobuf.Timestamp
-	121, // 76: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	123, // 74: escrowdb.v1.ListChangesResponse.final_time:type_name -> google.protobuf.Timestamp
+	123, // 75: escrowdb.v1.FeedRewind.time:type_name -> google.protobuf.Timestamp
+	123, // 76: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,   // 77: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	11,  // 78: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	115, // 79: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	117, // 79: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
 	53,  // 80: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	121, // 81: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	123, // 81: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
 	57,  // 82: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	121, // 83: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	123, // 83: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
 	64,  // 84: escrowdb.v1.ReplicaStatus.retirement:type_name -> escrowdb.v1.RetirementStatus
-	121, // 85: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	123, // 85: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
 	70,  // 86: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	90,  // 87: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	92,  // 87: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
 	27,  // 88: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	77,  // 89: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	76,  // 90: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	75,  // 91: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	74,  // 92: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
+	79,  // 89: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	78,  // 90: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	77,  // 91: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	76,  // 92: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
 	73,  // 93: escrowdb.v1.AnsweredWrite.share_forwarding:type_name -> escrowdb.v1.ShareForwarding
-	116, // 94: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
-	5,   // 95: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	120, // 96: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
-	72,  // 97: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	6,   // 98: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	27,  // 99: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
-	82,  // 100: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	80,  // 101: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	81,  // 102: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
-	83,  // 103: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
-	79,  // 104: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	117, // 105: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	63,  // 106: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	65,  // 107: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	118, // 108: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	87,  // 109: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	62,  // 110: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	88,  // 111: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	119, // 112: escrowdb.v1.NodeStatus.region_states:type_name -> escrowdb.v1.NodeStatus.RegionStatesEntry
-	8,   // 113: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	9,   // 114: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	10,  // 115: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	12,  // 116: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	28,  // 117: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	34,  // 118: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	17,  // 119: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	19,  // 120: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	20,  // 121: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	21,  // 122: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	22,  // 123: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	23,  // 124: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	18,  // 125: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	24,  // 126: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	14,  // 127: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
-	25,  // 128: escrowdb.v1.Operation.close_account:type_name -> escrowdb.v1.CloseAccountRequest
-	90,  // 129: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	7,   // 130: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
-	51,  // 131: escrowdb.v1.ErrorDetails.rewind:type_name -> escrowdb.v1.FeedRewind
-	92,  // 132: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
-	27,  // 133: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	29,  // 134: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	35,  // 135: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	93,  // 136: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	95,  // 137: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
-	94,  // 138: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	8,   // 139: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	28,  // 140: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	32,  // 141: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	9,   // 142: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	10,  // 143: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	12,  // 144: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	14,  // 145: escrowdb.v1.Ledger.CreateTransaction:input_type -> escrowdb.v1.CreateTransactionRequest
-	17,  // 146: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	18,  // 147: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	19,  // 148: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	20,  // 149: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	40,  // 150: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	38,  // 151: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	21,  // 152: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	22,  // 153: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	23,  // 154: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	25,  // 155: escrowdb.v1.Ledger.CloseAccount:input_type -> escrowdb.v1.CloseAccountRequest
-	42,  // 156: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	44,  // 157: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	46,  // 158: escrowdb.v1.Ledger.ListAccounts:input_type -> escrowdb.v1.ListAccountsRequest
-	49,  // 159: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	34,  // 160: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	36,  // 161: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	52,  // 162: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	24,  // 163: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	55,  // 164: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	56,  // 165: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	59,  // 166: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	60,  // 167: escrowdb.v1.Ledger.GetGatewayRoutes:input_type -> escrowdb.v1.GetGatewayRoutesRequest
-	66,  // 168: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	67,  // 169: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	69,  // 170: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	78,  // 171: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	85,  // 172: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	91,  // 173: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	27,  // 174: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	29,  // 175: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	33,  // 176: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	27,  // 177: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	27,  // 178: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	27,  // 179: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	27,  // 180: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
-	27,  // 181: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	27,  // 182: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	27,  // 183: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	27,  // 184: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	41,  // 185: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	39,  // 186: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	27,  // 187: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	27,  // 188: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	27,  // 189: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	27,  // 190: escrowdb.v1.Ledger.CloseAccount:output_type -> escrowdb.v1.WriteResponse
-	43,  // 191: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	45,  // 192: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	48,  // 193: escrowdb.v1.Ledger.ListAccounts:output_type -> escrowdb.v1.ListAccountsResponse
-	50,  // 194: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	35,  // 195: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	37,  // 196: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	54,  // 197: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	27,  // 198: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	55,  // 199: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	58,  // 200: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	89,  // 201: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	61,  // 202: escrowdb.v1.Ledger.GetGatewayRoutes:output_type -> escrowdb.v1.GatewayRoutes
-	67,  // 203: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	68,  // 204: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	71,  // 205: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	84,  // 206: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	86,  // 207: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	96,  // 208: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	174, // [174:209] is the sub-list for method output_type
-	139, // [139:174] is the sub-list for method input_type
-	139, // [139:139] is the sub-list for extension type_name
-	139, // [139:139] is the sub-list for extension extendee
-	0,   // [0:139] is the sub-list for field type_name
+	74,  // 94: escrowdb.v1.ShareForwarding.late_restriction:type_name -> escrowdb.v1.LateRestriction
+	74,  // 95: escrowdb.v1.LateRestrictionList.restrictions:type_name -> escrowdb.v1.LateRestriction
+	118, // 96: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
+	5,   // 97: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
+	122, // 98: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	72,  // 99: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	6,   // 100: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	27,  // 101: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
+	84,  // 102: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	82,  // 103: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	75,  // 104: escrowdb.v1.ReplayResult.late_restrictions:type_name -> escrowdb.v1.LateRestrictionList
+	83,  // 105: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
+	85,  // 106: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
+	81,  // 107: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	119, // 108: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	63,  // 109: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	65,  // 110: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	120, // 111: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	89,  // 112: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	62,  // 113: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	90,  // 114: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	121, // 115: escrowdb.v1.NodeStatus.region_states:type_name -> escrowdb.v1.NodeStatus.RegionStatesEntry
+	8,   // 116: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	9,   // 117: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	10,  // 118: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	12,  // 119: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	28,  // 120: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	34,  // 121: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	17,  // 122: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	19,  // 123: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	20,  // 124: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	21,  // 125: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	22,  // 126: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	23,  // 127: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	18,  // 128: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	24,  // 129: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	14,  // 130: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
+	25,  // 131: escrowdb.v1.Operation.close_account:type_name -> escrowdb.v1.CloseAccountRequest
+	92,  // 132: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	7,   // 133: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
+	51,  // 134: escrowdb.v1.ErrorDetails.rewind:type_name -> escrowdb.v1.FeedRewind
+	94,  // 135: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
+	27,  // 136: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	29,  // 137: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	35,  // 138: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	95,  // 139: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	97,  // 140: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
+	96,  // 141: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	8,   // 142: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	28,  // 143: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	32,  // 144: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	9,   // 145: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	10,  // 146: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	12,  // 147: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	14,  // 148: escrowdb.v1.Ledger.CreateTransaction:input_type -> escrowdb.v1.CreateTransactionRequest
+	17,  // 149: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	18,  // 150: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	19,  // 151: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	20,  // 152: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	40,  // 153: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	38,  // 154: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	21,  // 155: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	22,  // 156: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	23,  // 157: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	25,  // 158: escrowdb.v1.Ledger.CloseAccount:input_type -> escrowdb.v1.CloseAccountRequest
+	42,  // 159: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	44,  // 160: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	46,  // 161: escrowdb.v1.Ledger.ListAccounts:input_type -> escrowdb.v1.ListAccountsRequest
+	49,  // 162: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	34,  // 163: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	36,  // 164: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	52,  // 165: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	24,  // 166: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	55,  // 167: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	56,  // 168: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	59,  // 169: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	60,  // 170: escrowdb.v1.Ledger.GetGatewayRoutes:input_type -> escrowdb.v1.GetGatewayRoutesRequest
+	66,  // 171: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	67,  // 172: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	69,  // 173: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	80,  // 174: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	87,  // 175: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	93,  // 176: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	27,  // 177: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	29,  // 178: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	33,  // 179: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	27,  // 180: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	27,  // 181: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	27,  // 182: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	27,  // 183: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
+	27,  // 184: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 185: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 186: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 187: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	41,  // 188: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	39,  // 189: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	27,  // 190: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	27,  // 191: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	27,  // 192: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	27,  // 193: escrowdb.v1.Ledger.CloseAccount:output_type -> escrowdb.v1.WriteResponse
+	43,  // 194: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	45,  // 195: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	48,  // 196: escrowdb.v1.Ledger.ListAccounts:output_type -> escrowdb.v1.ListAccountsResponse
+	50,  // 197: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	35,  // 198: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	37,  // 199: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	54,  // 200: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	27,  // 201: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	55,  // 202: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	58,  // 203: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	91,  // 204: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	61,  // 205: escrowdb.v1.Ledger.GetGatewayRoutes:output_type -> escrowdb.v1.GatewayRoutes
+	67,  // 206: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	68,  // 207: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	71,  // 208: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	86,  // 209: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	88,  // 210: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	98,  // 211: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	177, // [177:212] is the sub-list for method output_type
+	142, // [142:177] is the sub-list for method input_type
+	142, // [142:142] is the sub-list for extension type_name
+	142, // [142:142] is the sub-list for extension extendee
+	0,   // [0:142] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -9747,9 +9899,10 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[71].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[77].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[82].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[65].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[73].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[79].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[84].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -9767,9 +9920,9 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_CreateTransaction)(nil),
 		(*Operation_CloseAccount)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[84].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[85].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[86].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[86].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[87].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[88].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -9781,7 +9934,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   112,
+			NumMessages:   114,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
