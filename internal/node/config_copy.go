@@ -29,6 +29,12 @@ func newConfigCopy(installedPath, dataDirectory string) *ConfigCopy {
 
 func (c *ConfigCopy) getImportedPath() string { return c.Path + ".imported" }
 
+// getPreviousPath returns the file with the last copy of a cluster that an installed file has replaced. It outlasts the installation and the
+// rollback of a file that the node cannot reject, such as one of another cluster or a later release.
+func (c *ConfigCopy) getPreviousPath(clusterID string) string {
+	return fmt.Sprintf("%s.previous-%x", c.Path, clusterID)
+}
+
 // OpenConfigCopy returns nil if the node keeps its configuration in installedPath. Once it has a copy, it always uses that, which may be newer.
 func OpenConfigCopy(installedPath, dataDirectory string) (*ConfigCopy, error) {
 	c := newConfigCopy(installedPath, dataDirectory)
@@ -55,8 +61,17 @@ func (c *ConfigCopy) importInstalledFile() error {
 	if err != nil || c.importedContent != nil && bytes.Equal(content, c.importedContent) {
 		return err
 	}
-	// The node continues from this until it has accepted the edit.
-	if previous, err := config.LoadAccepted(c.Path, time.Now()); err == nil {
+	// The node continues from previous until it has accepted the edit.
+	previous, loadErr := config.LoadAccepted(c.Path, time.Now())
+	if loadErr == nil {
+		if err := previous.Save(c.getPreviousPath(previous.ID)); err != nil {
+			return err
+		}
+	}
+	if installed, err := config.Parse(content); err == nil {
+		previous, loadErr = config.Load(c.getPreviousPath(installed.ID))
+	}
+	if loadErr == nil {
 		if err := previous.RecordRejection(c.Path, content); err != nil {
 			return err
 		}

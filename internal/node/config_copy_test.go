@@ -59,6 +59,18 @@ func TestConfigCopyKeepsARevocation(t *testing.T) {
 	restartNode()
 	requireState(true, true)
 
+	// A file that the node cannot start from is installed while it is stopped, and is then rolled back.
+	foreign := first.Clone()
+	foreign.ID = "another"
+	for _, content := range [][]byte{foreign.Encode(), []byte(`{"format_version": 1000}`)} {
+		require.NoError(t, os.WriteFile(installedPath, content, 0o600))
+		_, err := OpenConfigCopy(installedPath, dataDirectory)
+		require.NoError(t, err)
+		require.NoError(t, first.Save(installedPath))
+		restartNode()
+		requireState(true, true)
+	}
+
 	require.NoError(t, os.Remove(installedPath))
 	requireState(true, true)
 	edited := running.current.Load().NewSuccessor()
