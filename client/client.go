@@ -161,7 +161,7 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 	if err := options.applyDefaults(endpoints); err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, acceptsPace: acceptsPace, token: new(tokenStore)}
+	c := &Client{options: options, acceptsPace: acceptsPace, token: new(tokenStore), revoked: newRevocationSet(endpoints.RevokedCertificates)}
 	if options.Record != nil {
 		c.recorder = &recorder{writer: options.Record}
 	}
@@ -185,8 +185,8 @@ func (c *Client) start(parent context.Context, endpoints *Endpoints) error {
 	c.rotation.Store(rand.Uint32())
 	c.endpoints = &Endpoints{Token: endpoints.Token, CACertificate: endpoints.CACertificate, Regions: maps.Clone(endpoints.Regions)}
 	c.endpoints.RevokedCertificates = slices.Clone(endpoints.RevokedCertificates)
-	c.revoked = newRevocationSet(endpoints.RevokedCertificates)
 	c.nodes.Store(new([]*node))
+	c.revoked.clients.Store(c, nil)
 	for _, endpoint := range endpoints.Regions[options.Region].Nodes {
 		if _, err := c.addNode(endpoint.Name, endpoint.GRPC, endpoint.Gateway); err != nil {
 			return errors.Join(fmt.Errorf("node %s: %w", endpoint.Name, err), c.closeRegion())
@@ -213,7 +213,7 @@ func (c *Client) Close() error {
 		<-c.failover.stopped
 	}
 	if c.recorder != nil {
-		c.recorder.waitUntilWritten()
+		c.recorder.closeRecord()
 	}
 	return err
 }

@@ -28,6 +28,7 @@ type recorder struct {
 	callbacks []func(error)
 	// finished is nil unless a goroutine is writing.
 	finished chan struct{}
+	isClosed bool
 	// mayBeTorn means that the last Write has failed. It belongs to the writing goroutine.
 	mayBeTorn bool
 }
@@ -35,6 +36,11 @@ type recorder struct {
 // addLines calls done once lines are written.
 func (r *recorder) addLines(lines []byte, done func(error)) {
 	r.mutex.Lock()
+	if r.isClosed {
+		r.mutex.Unlock()
+		done(ErrClosed)
+		return
+	}
 	defer r.mutex.Unlock()
 	r.lines, r.callbacks = append(r.lines, lines...), append(r.callbacks, done)
 	if r.finished == nil {
@@ -67,9 +73,10 @@ func (r *recorder) writeLines() {
 	}
 }
 
-// waitUntilWritten returns once no line is queued.
-func (r *recorder) waitUntilWritten() {
+// closeRecord returns once no line is queued. The writer gets no later one, since its owner may close it.
+func (r *recorder) closeRecord() {
 	r.mutex.Lock()
+	r.isClosed = true
 	finished := r.finished
 	r.mutex.Unlock()
 	if finished != nil {

@@ -91,6 +91,15 @@ func TestFailedRecordConfirmsNothing(t *testing.T) {
 	}
 }
 
+func TestRecordGetsNoWriteAfterClose(t *testing.T) {
+	record := new(memoryRecord)
+	ledger := openClient(t, client.Options{Record: record}, &clienttest.Node{Name: "us-1", HandleOperation: clienttest.Confirm})
+	require.NoError(t, ledger.Close())
+	_, err := ledger.Deposit(t.Context(), "us.a", 5)
+	require.ErrorIs(t, err, client.ErrClosed)
+	require.Zero(t, record.writeCount)
+}
+
 func TestRecordGetsTheLocalOutcomeOfAnUnreplicatedWrite(t *testing.T) {
 	record := new(memoryRecord)
 	ledger := openClient(t, client.Options{Record: record}, &clienttest.Node{Name: "us-1", HandleOperation: func(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result {

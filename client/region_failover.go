@@ -20,8 +20,8 @@ const statusSampleSize, statusRoundCount = 3, 4
 
 // failover selects the region that gets a client's calls (journal/clients.md).
 //
-// Each failover region has a Client of its own, which starts at its first use, and shares the token and the recorder of the home
-// client. An operation keeps its encoded body when it moves to another, so its ID cannot change.
+// Each failover region has a Client of its own, which starts at its first use, and shares the token, the revocations and the recorder of the
+// home client. An operation keeps its encoded body when it moves to another, so its ID cannot change.
 type failover struct {
 	// regions has the home region, and then Options.FailoverRegions. An element of clients is nil until its first use.
 	regions []string
@@ -143,7 +143,7 @@ func (f *failover) selectRegion(regionCount, roundCount int) {
 		if f.clients[index] == nil {
 			options := home.options
 			options.Region = region
-			other := &Client{options: options, acceptsPace: home.acceptsPace, token: home.token, recorder: home.recorder, failover: f}
+			other := &Client{options: options, acceptsPace: home.acceptsPace, token: home.token, revoked: home.revoked, recorder: home.recorder, failover: f}
 			if other.start(home.lifetime, home.endpoints) != nil {
 				continue // The same endpoints have started the home client.
 			}

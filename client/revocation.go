@@ -13,7 +13,11 @@ import (
 )
 
 // revocationSet holds, as keys, the serial numbers of the revoked certificates that a client knows. It only grows.
-type revocationSet struct{ sync.Map }
+type revocationSet struct {
+	sync.Map
+	// clients has, as keys, the Client of the home region and those of its failover regions, which share the set.
+	clients sync.Map
+}
 
 func newRevocationSet(serialNumbers []string) *revocationSet {
 	revoked := new(revocationSet)
@@ -55,9 +59,14 @@ func (c *Client) addRevocations(serialNumbers []string) {
 		_, isKnown := c.revoked.LoadOrStore(serialNumber, nil)
 		return isKnown
 	})
-	for _, target := range c.getNodes() {
-		if serialNumber := target.connection.serialNumber.Load(); serialNumber != nil && slices.Contains(added, *serialNumber) {
-			target.connection.resetSockets()
+	if len(added) == 0 {
+		return
+	}
+	for regionClient := range c.revoked.clients.Range {
+		for _, target := range regionClient.(*Client).getNodes() {
+			if serialNumber := target.connection.serialNumber.Load(); serialNumber != nil && slices.Contains(added, *serialNumber) {
+				target.connection.resetSockets()
+			}
 		}
 	}
 }

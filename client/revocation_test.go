@@ -74,6 +74,13 @@ func TestRevokedCertificateIsRefused(t *testing.T) {
 	callCount := servers[0].callCount.Load()
 	require.Error(t, getStatus(t.Context(), leaked))
 
+	// A failover region's client starts after the home client has learned of the revocation.
+	c.endpoints.Regions["eu"], c.options.FailoverRegions = RegionEndpoints{Nodes: nodes[:1]}, []string{"eu"}
+	regions := newFailover(c)
+	regions.selectRegion(len(regions.regions), 1)
+	defer regions.clients[1].closeRegion()
+	require.ErrorContains(t, getStatus(t.Context(), regions.clients[1].getNodes()[0].connection), "is revoked")
+
 	outdatedErr := CallNode(t.Context(), endpoints, nodes[0].GRPC, getStatus)
 	knownbugs.ExpectFailure(t, "k26-revoked-key-impersonates-node", func(t require.TestingT) { require.Error(t, outdatedErr) })
 	require.Equal(t, callCount, servers[0].callCount.Swap(callCount)-1, "only the call with the outdated endpoints has arrived")
