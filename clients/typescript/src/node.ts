@@ -123,7 +123,8 @@ export class Node {
     clearTimeout(this.#recoveryProbeTimer);
     this.#connection = this.#ticker = this.#reconnectTimer = this.#probeTime = this.#minRoundTripMs = undefined;
     this.failure = failure;
-    this.#failWork(failure);
+    // Whatever code has ended the stream, the node may have executed the attempts.
+    this.#failWork(new AttemptError(failure.nodeName, status.UNAVAILABLE, failure.message));
     connection?.stream.cancel();
     connection?.channel.close();
   }

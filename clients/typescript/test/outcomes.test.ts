@@ -39,6 +39,24 @@ test("an answer that does not rule out an execution is an unknown outcome", asyn
   await assert.rejects(client.deposit({ ...DEPOSIT, durability: Durability.two_regions }), /outcome unknown.*ignored the durability/);
 });
 
+test("the status of a stream does not rule out the execution of its unanswered writes", async (context) => {
+  for (const code of [status.UNAUTHENTICATED, status.PERMISSION_DENIED, status.INVALID_ARGUMENT, status.NOT_FOUND]) {
+    const [node, lines] = [new ScriptedNode(), [] as string[]];
+    const record = new Writable({ write: (line: Buffer, _, done) => done(void lines.push(line.toString())) });
+    const client = await openClient(context, { us: [node] }, { record });
+    node.handleOperation = () => undefined;
+    const outcome = client.deposit({ ...DEPOSIT, id: "us.k" }).then(
+      () => "confirmed",
+      (error: unknown) => (error as Error).name,
+    );
+    await waitUntil(() => node.listIds().length === 1);
+    node.handleOperation = confirmWrite;
+    node.endStreams(code);
+    assert.match(await outcome, /^(confirmed|UnknownOutcomeError)$/, status[code]);
+    assert.doesNotMatch(lines.join(""), /"code"/, "an error's line cancels that of the request");
+  }
+});
+
 test("a signal and close end pending calls", async (context) => {
   const node = new ScriptedNode();
   node.handleOperation = () => undefined;

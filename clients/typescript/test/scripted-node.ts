@@ -31,6 +31,13 @@ export class ScriptedNode {
   probeCount = 0;
   readonly batches: OperationBatch[] = [];
   readonly server = new Server();
+  readonly #streams = new Set<ServerDuplexStream<OperationBatch, object>>();
+
+  /** Ends every Execute stream with the status `code`, as a proxy can. */
+  endStreams(code: number): void {
+    for (const stream of this.#streams) stream.emit("error", { code, details: "the stream has ended" });
+    this.#streams.clear();
+  }
 
   listIds(): string[] {
     return this.batches.flatMap((batch) => batch.operations.map(getId));
@@ -39,6 +46,7 @@ export class ScriptedNode {
   /** Returns the address. */
   async start(context: TestContext): Promise<string> {
     this.#register(Ledger.method.execute, "bidi", (stream: ServerDuplexStream<OperationBatch, object>) => {
+      this.#streams.add(stream);
       stream.on("data", (batch: OperationBatch) => {
         const isProbe = batch.operations.length === 0;
         if (isProbe) this.probeCount++;
