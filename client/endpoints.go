@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/jsonerror"
@@ -62,6 +64,7 @@ func LoadEndpoints(path string) (*Endpoints, error) {
 
 func parseEndpoints(content []byte) (*Endpoints, error) {
 	var endpoints Endpoints
+	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
 	if err := json.Unmarshal(content, &endpoints); err != nil {
 		return nil, jsonerror.Explain(content, err)
 	}
@@ -74,6 +77,9 @@ func parseEndpoints(content []byte) (*Endpoints, error) {
 func (e *Endpoints) validate() error {
 	if len(e.Regions) == 0 {
 		return errors.New("regions is empty, expected at least one region")
+	}
+	if strings.ContainsFunc(e.Token, func(character rune) bool { return character < ' ' || character > '~' }) {
+		return errors.New("token has a line break or another character that no header can carry, expected printable ASCII")
 	}
 	if err := config.ValidateSerialNumbers(e.RevokedCertificates); err != nil {
 		return err

@@ -26,8 +26,10 @@ func TestEndpointsRoundTrip(t *testing.T) {
 
 func TestParseEndpointsNamesTheField(t *testing.T) {
 	for content, expected := range map[string]string{
-		`{}`:                      "regions is empty",
-		`{"regions": {"us": {}}}`: "regions.us.nodes is empty",
+		`{}`:       "regions is empty",
+		"\uFEFF{}": "regions is empty",
+		`{"token": "secret\n", "regions": {"us": {}}}`:       "token has a line break",
+		`{"regions": {"us": {}}}`:                            "regions.us.nodes is empty",
 		`{"regions": {"us": {"nodes": [{"grpc": "host"}]}}}`: `regions.us.nodes[0].grpc is "host"`,
 	} {
 		_, err := parseEndpoints([]byte(content))

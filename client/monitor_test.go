@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestMonitorSleepsOnlyWhileNoAnswerisAwaited(t *testing.T) {
+func TestMonitorSleepsOnlyWhileNoAnswerIsAwaited(t *testing.T) {
 	for name, addWork := range map[string]func(c *Client){
 		"operation":  func(c *Client) { require.NoError(t, c.reserveCapacity(1)) },
 		"unary call": func(c *Client) { c.getNodes()[0].watchUnaryCall(new(call), func() {}) },

@@ -117,7 +117,11 @@ func (c *Client) recordAndDispatch(operations []*operation, requests []*pb.Opera
 			return
 		}
 		for _, pending := range writes {
-			c.completeOperation(pending, nil, err)
+			if errors.Is(err, ErrRecord) {
+				c.completeOperation(pending, nil, err)
+			} else {
+				c.abandonOperation(pending, err)
+			}
 		}
 	})
 }

@@ -97,6 +97,7 @@ func TestRecordGetsNoWriteAfterClose(t *testing.T) {
 	require.NoError(t, ledger.Close())
 	_, err := ledger.Deposit(t.Context(), "us.a", 5)
 	require.ErrorIs(t, err, client.ErrClosed)
+	require.ErrorIs(t, err, client.ErrUnknownOutcome, "as without a record")
 	require.Zero(t, record.writeCount)
 }
 
