@@ -22,9 +22,8 @@ import (
 const (
 	// An odd number of instances makes each alternate between deposits and transfers. The Go SDK sends to the gateways only if they have
 	// many clients, so its first instances send to the leaders, and its last ones to the gateways.
-	thinInstanceCount, goInstanceCount = 5, 23
-	// paymentInterval leaves three cores unsaturated while the clients' JIT compilers run, so that a call's duration is the client's.
-	paymentInterval = 25 * time.Millisecond
+	instanceCount   = 25
+	paymentInterval = 10 * time.Millisecond
 	trafficBalance  = 1 << 40
 )
 
@@ -53,10 +52,6 @@ type traffic struct {
 
 func openTraffic(t *testing.T, c *testCluster, language string, d *driver) *traffic {
 	r := &traffic{driver: d, payer: "us." + language + "-payer", payee: "us." + language + "-payee"}
-	instanceCount := thinInstanceCount
-	if language == "go" {
-		instanceCount = goInstanceCount
-	}
 	for index := range instanceCount {
 		// With only the gateways in its file, a client must discover the other nodes.
 		command := Command{Endpoints: c.getApplicationEndpointsPath(), Region: "us", FailoverRegions: []string{"eu"}}

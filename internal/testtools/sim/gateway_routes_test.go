@@ -26,7 +26,7 @@ func TestRoutesAvoidSlowAndLostGatewaysAcrossAChangeOfLeader(t *testing.T) {
 	evenCount := clientCount * r.cluster.ShardCount / len(gateways)
 	counts := countClients(3 * time.Second)
 	for _, gateway := range gateways {
-		require.Greater(t, counts[gateway.name], evenCount/3, gateway.name)
+		require.Greater(t, counts[gateway.name], evenCount*3/4, gateway.name)
 	}
 
 	r.slowDown(gateways[0], 0.3, time.Minute)

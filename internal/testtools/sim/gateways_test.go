@@ -37,6 +37,11 @@ func TestIdleGatewayOnlyReportsItsCostAndReceivesNotices(t *testing.T) {
 	r.network.observe = func(sent message) {
 		if sent.from == gateway {
 			sentCount++
+			envelope := new(wire.Envelope)
+			require.NoError(t, envelope.UnmarshalVT(sent.payload))
+			require.NotNil(t, envelope.GatewayReport)
+			envelope.GatewayReport, envelope.ConfigurationDigest, envelope.ClusterVersion = nil, 0, 0
+			require.Zero(t, envelope.SizeVT(), "a report's envelope also has {%v}", envelope)
 		} else if sent.to == gateway {
 			receivedCount++
 		}
