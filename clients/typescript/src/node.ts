@@ -22,7 +22,7 @@ const MAX_ROUND_TRIP_MS = 500;
 const RECOVERY_PROBE_INTERVAL_MS = 500;
 const MAX_BATCH_INTERVAL_MS = 20;
 /** On a gateway, a read waits up to this many batch intervals for a write with which it can share a message, as in timing.GetGatewayReadInterval. */
-const READ_INTERVAL_FACTOR = 12;
+const READ_INTERVAL_FACTOR = 3;
 
 /** What a node needs of its region. */
 export interface NodeOwner extends ChannelSettings {

@@ -29,14 +29,14 @@ test("concurrent calls share a message", async (context) => {
 
 test("a read waits for a write's message on a gateway with a batch interval", async (context) => {
   const node = new ScriptedNode();
-  node.advice.batchIntervalUs = 2000;
+  node.advice.batchIntervalUs = 6000;
   node.handleOperation = (operation) => (operation.request.case === "deposit" ? confirmWrite(operation) : { case: "account", value: {} });
   const client = await openClient(context, { us: [node] });
   // A stall of this process can let the read's interval pass, so the test waits for one round without a stall.
   await waitUntil(async () => {
     await client.deposit(DEPOSIT);
     const read = client.getAccount({ id: "us.a" });
-    await sleep(8);
+    await sleep(10);
     await Promise.all([read, client.deposit(DEPOSIT)]);
     return node.batches.at(-1)?.operations.length === 2;
   });

@@ -37,7 +37,7 @@ final class Link extends ClientCall.Listener<ResultBatch> {
   private static final long STATUS_INTERVAL_MILLIS = 250;
   private static final long MAX_PACE_MICROS = 20_000;
   /** A read waits up to this many paces for a write with which it can share a packet, as in timing.GetGatewayReadInterval. */
-  private static final int READ_PACE_FACTOR = 12;
+  private static final int READ_PACE_FACTOR = 3;
   private static final int MAX_BATCH_COUNT = 1024;
   private static final int MAX_BATCH_SIZE = 1 << 20;
 
