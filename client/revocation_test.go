@@ -78,7 +78,7 @@ func TestRevokedCertificateIsRefused(t *testing.T) {
 	c.endpoints.Regions["eu"], c.options.FailoverRegions = RegionEndpoints{Nodes: nodes[:1]}, []string{"eu"}
 	regions := newFailover(c)
 	regions.selectRegion(len(regions.regions), 1)
-	defer regions.clients[1].closeRegion()
+	defer func() { require.NoError(t, regions.clients[1].closeRegion()) }()
 	require.ErrorContains(t, getStatus(t.Context(), regions.clients[1].getNodes()[0].connection), "is revoked")
 
 	outdatedErr := CallNode(t.Context(), endpoints, nodes[0].GRPC, getStatus)
