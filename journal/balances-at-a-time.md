@@ -43,6 +43,12 @@ background budget, which is 5% on one core. So it ends last, and the 10 minutes 
 
 On three processes with 5 million accounts in one shard, three exports took 7.0, 6.2 and 5.4 s, and gave the same bytes. The leader's CPU time was 0.5 to 0.8 s, against 0.55 s in 6 idle seconds.
 
+Beside `peak` from 200 gRPC clients per region, on 120 one-core machines, one export of 40,000,000 accounts took 57 s with its audit, a minute after its cut-off. The region's median generator had 0.91 to 0.95 on time in those
+periods of 10 s but for one of 0.84, in which the other regions fell too, and 0.90 to 0.97 without a reader.
+
+Eight partitions of the feed read the last 25 s of that load at 208,000 changes/s, in one run of 9 s. An attempt on a backlog of five minutes was ended after 70 s, which puts it under about 200,000/s. In three of its seven periods, the region
+had 0.81 to 0.87 on time, and the next busiest 0.93 to 0.96. So such readers probably cost the payments more than 0.01.
+
 ## What failed
 
 - The command first treated a page that was not final as an error, once its probe of the first shard was. Shards apply a cut some milliseconds apart, so it now repeats that page.

@@ -104,3 +104,17 @@ A leader's profile at about 5,000 local payments/s, in percent:
 
 So over a third follows the number of rounds and packets, not of payments. In user space, no function has 1.5% by itself. The next candidates have under 1% each: the second lookup in the deferred writes, the
 copy of each entry in etcd raft, and encoding the witness table for each sync. `clock_gettime` takes 640 ns where `getrusage` takes 790, which would save 0.1%.
+
+## On a quiet machine
+
+`74d0812` and `046e4152` alternated on 32 cores, with `bulk` for 8 s. Each ran with its data on the disk, and in memory.
+
+| | Thousands of payments/s | p99, s | CPU µs per payment | Event loops busy: mean, busiest | Mean sync, ms |
+| --- | --- | --- | --- | --- | --- |
+| `74d0812`, disk | 379, 384, 392 | 1.7, 0.5, 0.9 | 46, 39, 38 | | |
+| `046e4152`, disk | 374, 375, 371 | 2.3, 2.6, 2.7 | 39, 41, 38 | 62%, 70% | 8.5 to 9.9 |
+| `74d0812`, memory | 414, 598, 521 | 0.9, 0.2, 0.7 | 49, 31, 35 | | |
+| `046e4152`, memory | 491, 504, 523 | 0.7, 0.9, 0.6 | 37, 36, 36 | 89%, 99% | 0.1 |
+
+So the disk binds first, and the busiest event loop at about 510,000/s, which is also short of 1.5 times. On this machine `bulk` is **3% slower than the release, with a worse p99**; on an earlier one it was 10% faster.
+**Wrong guess: the disk's bandwidth.** The release writes 4,700 bytes per payment, or 1.8 GB/s, where this commit writes 1.3 GB/s. What makes the fewer bytes of the [new log](write-once-log.md) slower to sync is not known.

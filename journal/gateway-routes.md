@@ -43,7 +43,7 @@ per shard for one client, so a client in any language needs a hash and a list, a
 
 | Question | Decision |
 | --- | --- |
-| What is a gateway's cost? | Its busy share, plus 5 times the share that it loses to its host or to stalls. Late payments were about 1.2 times the steal time, and the quota appears as steal time too. |
+| What is a gateway's cost? | Its busy share, plus 2.5 times the share that it loses to its host or to stalls. The quota appears as steal time too. The next two tables had a factor of 5. |
 | An integrating controller? | No. Clients that ignore the routes would wind it up. A weight is e^(-cost / 0.08) relative to the median, of a cost that is smoothed over 8 s, so a new leader needs no state. |
 | A gateway that starts is idle, and so looks best | Its cost starts at 0.8, and no weight exceeds twice the median. |
 | Route by the account's position on the line, instead of by a draw per client? | No. Loads would be exact, but each client would need every gateway, and its responses would share no packets. |
@@ -58,7 +58,7 @@ Windows of 15 s, three each, from the three generators that lost the least:
 | Routes with equal weights | 0.902, 0.882, 0.854 | 18.0 / 90 | 51%, 2,770 |
 | **Routes with weights** | 0.925, 0.957, 0.962 | 16.8 / 55 | 52%, 2,960 |
 
-So neither half gains anything alone. The weights did not oscillate, and followed a host that became busy within one sample of 7 s. The factor of 5 and the scale of 0.08 are first guesses, which the noise did not allow to tune.
+So neither half gains anything alone. The weights did not oscillate, and followed a host that became busy within one sample of 7 s. The scale of 0.08 is a first guess.
 
 ### The intervals
 
@@ -74,10 +74,33 @@ Eight windows of 5 s each, while the median gateway lost 11% of its core. The wi
 
 A leader's turns of over 4 ms used at most half, and mostly under a fifth, of that time on the CPU. So they are the host's, and on two of the leaders they came at one offset of each 100 ms. Its profile is flat.
 
-## What remains
-
-A client behind a load balancer cannot follow routes, and is as before. Withdrawals stay for it.
-
 ## At full size
 
-Whether this holds with five regions, 40,000,000 accounts, each interface and the 120 machines of the target needs those machines.
+Whether this holds with five regions, 40,000,000 accounts, each interface and the 120 machines of the target needs those machines. [Where the time goes](where-the-time-goes.md#the-fleet-with-routes) has the whole runs.
+These variants alternated in windows of 10 or 15 s, on a set whose median gateway lost 8 to 12% of its core. A third of the 31 generators lagged at any time. So a window's figure is the local share of the generator at the upper third
+of each region, weighted by the regions' loads, which is better than the run's.
+
+| Run | Variant | Windows | Mean |
+| --- | --- | --- | --- |
+| gRPC, 4,000,000 accounts | Lost time counts 5 times | 0.941, 0.914, 0.881 | 0.912 |
+| | **2.5 times** | 0.915, 0.941, 0.966, 0.951 | 0.944 |
+| | 5 times; an interval of 8 ms and rounds of 6 | 0.933, 0.855, 0.916, 0.935 | 0.910 |
+| | 5 times; leaders 60% saturated, and every read's response waits | 0.930, 0.964, 0.948, 0.832 | 0.919 |
+| | 3 times, and work above 50% 4 times; 8 and 5 ms; reads wait | 0.977, 0.976, 0.915, 0.793 | 0.916 |
+| SDK, just after the import | **2.5 times** | 0.833, 0.834, 0.895, 0.725 | 0.822 |
+| | That, with a stream's pace by the square of the load, and reads that wait 12 paces instead of 3 | 0.758 to 0.899 | 0.828 |
+| | That, at 1.5 times | 0.815 to 0.940 | 0.867 |
+| gRPC, the same three | **2.5 times**; squared; squared at 1.5 times | 0.918 to 0.960; 0.890 to 0.950; 0.874 to 0.957 | 0.944; 0.928; 0.928 |
+
+The ranges overlap, so the factor of 2.5 rests as much on single gateways. With 5, those that were 60% busy and lost 2% had 7 to 8% late, and some that were 37% busy and lost 8 to 12% had 3 to 4%.
+"Experiment: pace a gateway's streams by the square of its load" gained nothing, and was removed.
+
+In the simulator's model, transactions beside `peak` rose from 0.29 to 0.54 on time with 4 shards, and from 0.70 to 0.84 with 8. The new figures follow 10 s of warm-up, since the first draw of the routes is uneven.
+
+## What stands in the way
+
+- **The good gateways are at their quota.** Where 7 of 17 lost over 15% of their cores, the others were 60 to 66% busy and had 12 to 29% late. More gateways now cost a leader little, but the target allows 60.
+- **Followers are 27% busy.** Not built: routes that name them. The quiet ones had about a sixth of the busiest region's load to spare, but they are also the ones for which commits wait, and to which slow leaders hand over.
+- **Hosts take more the longer the machines run.** On both sets, the median gateway lost 4 to 6% at first and 11 to 12% after half an hour. Machines that lost 25% did so even when idle.
+- **Every other second is up to 10 points worse** on 165 machines, from the tunnel's probes.
+- A client behind a load balancer cannot follow routes, and is as before. Withdrawals stay for it.

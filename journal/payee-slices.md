@@ -87,8 +87,20 @@ records only those and the million whose balances are compared. For 120 s at 90,
 - Each leader learns the merchants alone. Sharing them in the region would lower the misses after one minute from 42% to between 25% and 30%, by the formula above, and gains nothing in the end. It was not built.
 - A holder that is still filling its slice, or halving it during an import, leaves its lookups to the followers of the payees' shards.
 - A node without its stored table fetches 100 million entries, which takes 7 minutes at the [measured](payee-table.md#the-fill) 250,000 per second.
-- Nothing was measured on separate machines, or with 400 million accounts in a cluster.
 
 ## At full size
 
 Whether one region holds 400,000,000 accounts on time depends on the memory and the packets of real one-core machines. The smallest cluster that has the memory is 48 shards on 147 of them.
+
+`611d1100` opened the accounts in 384 s, from three generators. They then ran `peak` at 90,000/s, the busiest region's share of 300,000, as one SDK client whose shards they divided. There was no other region, so no leader applied remote
+postings and nothing was borrowed. There were no gateways, audits or archive. Neither run had a violation. The hosts took 13 to 14% of the median follower's core, and 45% at the 90th percentile.
+
+| Run of 60 s | `on_time_share` | Its periods of 10 s | Local p50 / p99, ms | Read p50 / p99, ms | Payees that a leader delegated |
+| --- | --- | --- | --- | --- | --- |
+| The first | 0.923 | 0.914, 0.899, 0.890, 0.918, 0.940, 0.980 | 13.3 / 60 | 101 / 271 | 2,030,000 |
+| The second, in which a generator lagged | 0.948 | 0.914, 0.915, 0.933, 0.975, 0.980, 0.969 | 11.9 / 50 | 90 / 405 | 1,800,000 |
+
+A leader was 51% busy and a follower 39%, with 2,600 and 1,950 packets/s. The largest process had 2.9 GiB resident, and the fullest disk 850 MiB. The wait for a round, which includes a lookup, caused 50 and 32% of the late payments.
+A holder timed out 40,000 and 23,000 times, so the slow followers, which no payment waited for before, are now on the path of a third of the transfers. The hot payer, whose payees all go through one delegate, had 0.46 and 0.85.
+
+**Unexplained:** both runs were worst in their first half, although the second began with the first's caches. `bench` had read a million balances just before it. Not measured: a restart, a restore, and 50 clients.
