@@ -46,6 +46,7 @@ per shard for one client, so a client in any language needs a hash and a list, a
 | What is a gateway's cost? | Its busy share, plus 2.5 times the share that it loses to its host or to stalls. The quota appears as steal time too. The next two tables had a factor of 5. |
 | An integrating controller? | No. Clients that ignore the routes would wind it up. A weight is e^(-cost / 0.08) relative to the median, of a cost that is smoothed over 8 s, so a new leader needs no state. |
 | A gateway that starts is idle, and so looks best | Its cost starts at 0.8, and no weight exceeds twice the median. |
+| How long is a shard on the line? | In proportion to its requests. Equal lengths [saturated the gateways of a busy shard](bugs/routes-saturate-some-gateways.md). |
 | Route by the account's position on the line, instead of by a draw per client? | No. Loads would be exact, but each client would need every gateway, and its responses would share no packets. |
 | Push the routes? | No. A stream from a stalled gateway is silent, and JSON clients have none. Polls cost a gateway at most 40 calls a second, up to 400 clients each. |
 | An idle gateway | It now reports too, or it could not be told from a dead one. That raised its packets from 18 to between 24 and 30 a second. |

@@ -68,7 +68,7 @@ func (x MirrorChunk_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MirrorChunk_Action.Descriptor instead.
 func (MirrorChunk_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Envelope holds everything that one node sends to another in one turn of its event loop, up to a size limit.
@@ -87,11 +87,10 @@ type Envelope struct {
 	// From a gateway to the leader of the coordinator, which answers with gateway_weights, and a few with withdrawal_lease. Cluster version 6.
 	GatewayReport   *GatewayReport   `protobuf:"bytes,170,opt,name=gateway_report,json=gatewayReport,proto3" json:"gateway_report,omitempty"`
 	WithdrawalLease *WithdrawalLease `protobuf:"bytes,171,opt,name=withdrawal_lease,json=withdrawalLease,proto3" json:"withdrawal_lease,omitempty"`
-	// The shares of the clients, indexed like the region's nodes.
-	GatewayWeights []uint32       `protobuf:"varint,172,rep,packed,name=gateway_weights,json=gatewayWeights,proto3" json:"gateway_weights,omitempty"`
-	RaftMessages   []*RaftMessage `protobuf:"bytes,4,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
-	Calls          []*Call        `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
-	Replies        []*Reply       `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
+	GatewayWeights  *GatewayWeights  `protobuf:"bytes,172,opt,name=gateway_weights,json=gatewayWeights,proto3" json:"gateway_weights,omitempty"`
+	RaftMessages    []*RaftMessage   `protobuf:"bytes,4,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
+	Calls           []*Call          `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
+	Replies         []*Reply         `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
 	// The receiver's calls that the sender is still serving, which need not be repeated yet.
 	RunningCallIds []uint64        `protobuf:"fixed64,70,rep,packed,name=running_call_ids,json=runningCallIds,proto3" json:"running_call_ids,omitempty"`
 	LeaderNotices  []*LeaderNotice `protobuf:"bytes,7,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
@@ -241,7 +240,7 @@ func (x *Envelope) GetWithdrawalLease() *WithdrawalLease {
 	return nil
 }
 
-func (x *Envelope) GetGatewayWeights() []uint32 {
+func (x *Envelope) GetGatewayWeights() *GatewayWeights {
 	if x != nil {
 		return x.GatewayWeights
 	}
@@ -618,7 +617,9 @@ type GatewayReport struct {
 	// That of a balancing.CostMeter.
 	Cost float32 `protobuf:"fixed32,5,opt,name=cost,proto3" json:"cost,omitempty"`
 	// The gateway has had neither a request since its last report, nor a lease.
-	IsIdle        bool `protobuf:"varint,6,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
+	IsIdle bool `protobuf:"varint,6,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
+	// Its requests per second for each shard, in the order of their ranges.
+	ShardRates    []float32 `protobuf:"fixed32,7,rep,packed,name=shard_rates,json=shardRates,proto3" json:"shard_rates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +696,68 @@ func (x *GatewayReport) GetIsIdle() bool {
 	return false
 }
 
+func (x *GatewayReport) GetShardRates() []float32 {
+	if x != nil {
+		return x.ShardRates
+	}
+	return nil
+}
+
+// GatewayWeights divides a region's requests among its gateways.
+type GatewayWeights struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Indexed like the region's nodes.
+	Gateways []uint32 `protobuf:"varint,1,rep,packed,name=gateways,proto3" json:"gateways,omitempty"`
+	// In the order of the shards' ranges. Each is positive.
+	Shards        []uint32 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayWeights) Reset() {
+	*x = GatewayWeights{}
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayWeights) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayWeights) ProtoMessage() {}
+
+func (x *GatewayWeights) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayWeights.ProtoReflect.Descriptor instead.
+func (*GatewayWeights) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GatewayWeights) GetGateways() []uint32 {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *GatewayWeights) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // WithdrawalLease makes a gateway fail its health checks, for a fixed duration from report_time.
 type WithdrawalLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -710,7 +773,7 @@ type WithdrawalLease struct {
 
 func (x *WithdrawalLease) Reset() {
 	*x = WithdrawalLease{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +785,7 @@ func (x *WithdrawalLease) String() string {
 func (*WithdrawalLease) ProtoMessage() {}
 
 func (x *WithdrawalLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +798,7 @@ func (x *WithdrawalLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalLease.ProtoReflect.Descriptor instead.
 func (*WithdrawalLease) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WithdrawalLease) GetNonce() uint64 {
@@ -783,7 +846,7 @@ type RelayFrame struct {
 
 func (x *RelayFrame) Reset() {
 	*x = RelayFrame{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +858,7 @@ func (x *RelayFrame) String() string {
 func (*RelayFrame) ProtoMessage() {}
 
 func (x *RelayFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +871,7 @@ func (x *RelayFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayFrame.ProtoReflect.Descriptor instead.
 func (*RelayFrame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RelayFrame) GetPath() []uint32 {
@@ -865,7 +928,7 @@ type ProxiedEnvelope struct {
 
 func (x *ProxiedEnvelope) Reset() {
 	*x = ProxiedEnvelope{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +940,7 @@ func (x *ProxiedEnvelope) String() string {
 func (*ProxiedEnvelope) ProtoMessage() {}
 
 func (x *ProxiedEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +953,7 @@ func (x *ProxiedEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxiedEnvelope.ProtoReflect.Descriptor instead.
 func (*ProxiedEnvelope) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProxiedEnvelope) GetSource() uint32 {
@@ -960,7 +1023,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1035,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1048,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RouteStatus) GetSequence() uint64 {
@@ -1045,7 +1108,7 @@ type ClockExchange struct {
 
 func (x *ClockExchange) Reset() {
 	*x = ClockExchange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1120,7 @@ func (x *ClockExchange) String() string {
 func (*ClockExchange) ProtoMessage() {}
 
 func (x *ClockExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1133,7 @@ func (x *ClockExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockExchange.ProtoReflect.Descriptor instead.
 func (*ClockExchange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClockExchange) GetSendTime() uint64 {
@@ -1107,7 +1170,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1182,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1195,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fragment) GetFieldHash() uint64 {
@@ -1179,7 +1242,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1254,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1267,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fingerprint) GetShard() uint32 {
@@ -1277,7 +1340,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1352,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1365,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -1456,7 +1519,7 @@ type LogEndReport struct {
 
 func (x *LogEndReport) Reset() {
 	*x = LogEndReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1531,7 @@ func (x *LogEndReport) String() string {
 func (*LogEndReport) ProtoMessage() {}
 
 func (x *LogEndReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1544,7 @@ func (x *LogEndReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEndReport.ProtoReflect.Descriptor instead.
 func (*LogEndReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogEndReport) GetNonce() uint64 {
@@ -1509,7 +1572,7 @@ type FollowerReport struct {
 
 func (x *FollowerReport) Reset() {
 	*x = FollowerReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1584,7 @@ func (x *FollowerReport) String() string {
 func (*FollowerReport) ProtoMessage() {}
 
 func (x *FollowerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1597,7 @@ func (x *FollowerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerReport.ProtoReflect.Descriptor instead.
 func (*FollowerReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FollowerReport) GetIsWarmingUp() bool {
@@ -1565,7 +1628,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1640,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1653,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogChunk) GetGroup() uint32 {
@@ -1671,7 +1734,7 @@ type SegmentUpload struct {
 
 func (x *SegmentUpload) Reset() {
 	*x = SegmentUpload{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1746,7 @@ func (x *SegmentUpload) String() string {
 func (*SegmentUpload) ProtoMessage() {}
 
 func (x *SegmentUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1759,7 @@ func (x *SegmentUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentUpload.ProtoReflect.Descriptor instead.
 func (*SegmentUpload) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SegmentUpload) GetShard() uint32 {
@@ -1779,7 +1842,7 @@ type MirrorChunk struct {
 
 func (x *MirrorChunk) Reset() {
 	*x = MirrorChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1854,7 @@ func (x *MirrorChunk) String() string {
 func (*MirrorChunk) ProtoMessage() {}
 
 func (x *MirrorChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1867,7 @@ func (x *MirrorChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorChunk.ProtoReflect.Descriptor instead.
 func (*MirrorChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MirrorChunk) GetAction() MirrorChunk_Action {
@@ -1901,7 +1964,7 @@ type FilterChunk struct {
 
 func (x *FilterChunk) Reset() {
 	*x = FilterChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1976,7 @@ func (x *FilterChunk) String() string {
 func (*FilterChunk) ProtoMessage() {}
 
 func (x *FilterChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +1989,7 @@ func (x *FilterChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterChunk.ProtoReflect.Descriptor instead.
 func (*FilterChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FilterChunk) GetIsReply() bool {
@@ -1984,7 +2047,7 @@ type StreamChunk struct {
 
 func (x *StreamChunk) Reset() {
 	*x = StreamChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2059,7 @@ func (x *StreamChunk) String() string {
 func (*StreamChunk) ProtoMessage() {}
 
 func (x *StreamChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2072,7 @@ func (x *StreamChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamChunk.ProtoReflect.Descriptor instead.
 func (*StreamChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StreamChunk) GetOrigin() uint32 {
@@ -2054,7 +2117,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2129,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2142,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BlockRange) GetShard() uint32 {
@@ -2134,7 +2197,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2209,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2222,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Call) GetId() uint64 {
@@ -2221,7 +2284,7 @@ type CallTimes struct {
 
 func (x *CallTimes) Reset() {
 	*x = CallTimes{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2296,7 @@ func (x *CallTimes) String() string {
 func (*CallTimes) ProtoMessage() {}
 
 func (x *CallTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2309,7 @@ func (x *CallTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallTimes.ProtoReflect.Descriptor instead.
 func (*CallTimes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CallTimes) GetCallSent() int64 {
@@ -2305,7 +2368,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2380,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2393,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2374,7 +2437,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2449,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2462,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -2438,7 +2501,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2513,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2526,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -2522,7 +2585,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2597,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2610,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -2596,7 +2659,7 @@ type CreditRound struct {
 
 func (x *CreditRound) Reset() {
 	*x = CreditRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2671,7 @@ func (x *CreditRound) String() string {
 func (*CreditRound) ProtoMessage() {}
 
 func (x *CreditRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2684,7 @@ func (x *CreditRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditRound.ProtoReflect.Descriptor instead.
 func (*CreditRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreditRound) GetFromShard() uint32 {
@@ -2680,7 +2743,7 @@ type CreditEnd struct {
 
 func (x *CreditEnd) Reset() {
 	*x = CreditEnd{}
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2755,7 @@ func (x *CreditEnd) String() string {
 func (*CreditEnd) ProtoMessage() {}
 
 func (x *CreditEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2768,7 @@ func (x *CreditEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditEnd.ProtoReflect.Descriptor instead.
 func (*CreditEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreditEnd) GetFromShard() uint32 {
@@ -2771,7 +2834,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2846,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2859,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -2895,7 +2958,7 @@ type StagedNetChangeReport struct {
 
 func (x *StagedNetChangeReport) Reset() {
 	*x = StagedNetChangeReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +2970,7 @@ func (x *StagedNetChangeReport) String() string {
 func (*StagedNetChangeReport) ProtoMessage() {}
 
 func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +2983,7 @@ func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChangeReport.ProtoReflect.Descriptor instead.
 func (*StagedNetChangeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StagedNetChangeReport) GetOrigin() uint32 {
@@ -2954,7 +3017,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3029,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3042,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -3038,7 +3101,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3113,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3126,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -3240,7 +3303,7 @@ type AccountCheck struct {
 
 func (x *AccountCheck) Reset() {
 	*x = AccountCheck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3315,7 @@ func (x *AccountCheck) String() string {
 func (*AccountCheck) ProtoMessage() {}
 
 func (x *AccountCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3328,7 @@ func (x *AccountCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountCheck.ProtoReflect.Descriptor instead.
 func (*AccountCheck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AccountCheck) GetNonce() uint64 {
@@ -3302,7 +3365,7 @@ type ExpiryQuery struct {
 
 func (x *ExpiryQuery) Reset() {
 	*x = ExpiryQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3377,7 @@ func (x *ExpiryQuery) String() string {
 func (*ExpiryQuery) ProtoMessage() {}
 
 func (x *ExpiryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3390,7 @@ func (x *ExpiryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryQuery.ProtoReflect.Descriptor instead.
 func (*ExpiryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExpiryQuery) GetAccount() uint32 {
@@ -3363,7 +3426,7 @@ type BalanceQuery struct {
 
 func (x *BalanceQuery) Reset() {
 	*x = BalanceQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3438,7 @@ func (x *BalanceQuery) String() string {
 func (*BalanceQuery) ProtoMessage() {}
 
 func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3451,7 @@ func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceQuery.ProtoReflect.Descriptor instead.
 func (*BalanceQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BalanceQuery) GetId() uint64 {
@@ -3425,7 +3488,7 @@ type BalanceAnswer struct {
 
 func (x *BalanceAnswer) Reset() {
 	*x = BalanceAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3500,7 @@ func (x *BalanceAnswer) String() string {
 func (*BalanceAnswer) ProtoMessage() {}
 
 func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3513,7 @@ func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceAnswer.ProtoReflect.Descriptor instead.
 func (*BalanceAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BalanceAnswer) GetId() uint64 {
@@ -3523,7 +3586,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +3598,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +3611,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LinkStatus) GetLatestTimestamp() uint64 {
@@ -3706,7 +3769,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3718,7 +3781,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3731,7 +3794,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -3816,7 +3879,7 @@ type BackfillGrant struct {
 
 func (x *BackfillGrant) Reset() {
 	*x = BackfillGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3891,7 @@ func (x *BackfillGrant) String() string {
 func (*BackfillGrant) ProtoMessage() {}
 
 func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3904,7 @@ func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillGrant.ProtoReflect.Descriptor instead.
 func (*BackfillGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BackfillGrant) GetShard() uint32 {
@@ -3903,7 +3966,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +3978,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +3991,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -3993,7 +4056,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4068,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4081,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -4056,7 +4119,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[39]
+	mi := &file_internal_wire_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4068,7 +4131,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[39]
+	mi := &file_internal_wire_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4081,7 +4144,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -4124,7 +4187,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[40]
+	mi := &file_internal_wire_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4199,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[40]
+	mi := &file_internal_wire_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4212,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -4181,7 +4244,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[41]
+	mi := &file_internal_wire_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4256,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[41]
+	mi := &file_internal_wire_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4269,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{41}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -4253,7 +4316,7 @@ type RollbackNotice struct {
 
 func (x *RollbackNotice) Reset() {
 	*x = RollbackNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[42]
+	mi := &file_internal_wire_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4265,7 +4328,7 @@ func (x *RollbackNotice) String() string {
 func (*RollbackNotice) ProtoMessage() {}
 
 func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[42]
+	mi := &file_internal_wire_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4341,7 @@ func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackNotice.ProtoReflect.Descriptor instead.
 func (*RollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{42}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RollbackNotice) GetNonce() uint64 {
@@ -4321,7 +4384,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[43]
+	mi := &file_internal_wire_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4396,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[43]
+	mi := &file_internal_wire_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4346,7 +4409,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{43}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Coverage) GetCut() uint64 {
@@ -4383,7 +4446,7 @@ type SplitReadiness struct {
 
 func (x *SplitReadiness) Reset() {
 	*x = SplitReadiness{}
-	mi := &file_internal_wire_peer_proto_msgTypes[44]
+	mi := &file_internal_wire_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +4458,7 @@ func (x *SplitReadiness) String() string {
 func (*SplitReadiness) ProtoMessage() {}
 
 func (x *SplitReadiness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[44]
+	mi := &file_internal_wire_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +4471,7 @@ func (x *SplitReadiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReadiness.ProtoReflect.Descriptor instead.
 func (*SplitReadiness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{44}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SplitReadiness) GetMembershipVersion() uint64 {
@@ -4429,7 +4492,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xc0\x1a\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xdf\x1a\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -4437,8 +4500,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bcan_lead\x18\x03 \x01(\bR\acanLead\x124\n" +
 	"\blateness\x18\xa0\x01 \x01(\v2\x17.escrowdb.wire.LatenessR\blateness\x12D\n" +
 	"\x0egateway_report\x18\xaa\x01 \x01(\v2\x1c.escrowdb.wire.GatewayReportR\rgatewayReport\x12J\n" +
-	"\x10withdrawal_lease\x18\xab\x01 \x01(\v2\x1e.escrowdb.wire.WithdrawalLeaseR\x0fwithdrawalLease\x12(\n" +
-	"\x0fgateway_weights\x18\xac\x01 \x03(\rR\x0egatewayWeights\x12?\n" +
+	"\x10withdrawal_lease\x18\xab\x01 \x01(\v2\x1e.escrowdb.wire.WithdrawalLeaseR\x0fwithdrawalLease\x12G\n" +
+	"\x0fgateway_weights\x18\xac\x01 \x01(\v2\x1d.escrowdb.wire.GatewayWeightsR\x0egatewayWeights\x12?\n" +
 	"\rraft_messages\x18\x04 \x03(\v2\x1a.escrowdb.wire.RaftMessageR\fraftMessages\x12)\n" +
 	"\x05calls\x18\x05 \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
 	"\areplies\x18\x06 \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12(\n" +
@@ -4499,7 +4562,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\fregion_count\x18\xd2\x01 \x01(\rR\vregionCount\x125\n" +
 	"\x16committed_region_count\x18\xd3\x01 \x01(\rR\x14committedRegionCount\x12\x1e\n" +
 	"\n" +
-	"is_settled\x18\xd4\x01 \x01(\bR\tisSettled\"\xad\x01\n" +
+	"is_settled\x18\xd4\x01 \x01(\bR\tisSettled\"\xce\x01\n" +
 	"\rGatewayReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x1d\n" +
@@ -4508,7 +4571,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"work_share\x18\x04 \x01(\x02R\tworkShare\x12\x12\n" +
 	"\x04cost\x18\x05 \x01(\x02R\x04cost\x12\x17\n" +
-	"\ais_idle\x18\x06 \x01(\bR\x06isIdle\"\x8a\x01\n" +
+	"\ais_idle\x18\x06 \x01(\bR\x06isIdle\x12\x1f\n" +
+	"\vshard_rates\x18\a \x03(\x02R\n" +
+	"shardRates\"D\n" +
+	"\x0eGatewayWeights\x12\x1a\n" +
+	"\bgateways\x18\x01 \x03(\rR\bgateways\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x8a\x01\n" +
 	"\x0fWithdrawalLease\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1f\n" +
 	"\vreport_time\x18\x02 \x01(\x03R\n" +
@@ -4864,174 +4932,176 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(MirrorChunk_Action)(0),       // 0: escrowdb.wire.MirrorChunk.Action
 	(*Envelope)(nil),              // 1: escrowdb.wire.Envelope
 	(*GatewayReport)(nil),         // 2: escrowdb.wire.GatewayReport
-	(*WithdrawalLease)(nil),       // 3: escrowdb.wire.WithdrawalLease
-	(*RelayFrame)(nil),            // 4: escrowdb.wire.RelayFrame
-	(*ProxiedEnvelope)(nil),       // 5: escrowdb.wire.ProxiedEnvelope
-	(*RouteStatus)(nil),           // 6: escrowdb.wire.RouteStatus
-	(*ClockExchange)(nil),         // 7: escrowdb.wire.ClockExchange
-	(*Fragment)(nil),              // 8: escrowdb.wire.Fragment
-	(*Fingerprint)(nil),           // 9: escrowdb.wire.Fingerprint
-	(*RaftMessage)(nil),           // 10: escrowdb.wire.RaftMessage
-	(*LogEndReport)(nil),          // 11: escrowdb.wire.LogEndReport
-	(*FollowerReport)(nil),        // 12: escrowdb.wire.FollowerReport
-	(*LogChunk)(nil),              // 13: escrowdb.wire.LogChunk
-	(*SegmentUpload)(nil),         // 14: escrowdb.wire.SegmentUpload
-	(*MirrorChunk)(nil),           // 15: escrowdb.wire.MirrorChunk
-	(*FilterChunk)(nil),           // 16: escrowdb.wire.FilterChunk
-	(*StreamChunk)(nil),           // 17: escrowdb.wire.StreamChunk
-	(*BlockRange)(nil),            // 18: escrowdb.wire.BlockRange
-	(*Call)(nil),                  // 19: escrowdb.wire.Call
-	(*CallTimes)(nil),             // 20: escrowdb.wire.CallTimes
-	(*Reply)(nil),                 // 21: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),          // 22: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),           // 23: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),             // 24: escrowdb.wire.CreditAck
-	(*CreditRound)(nil),           // 25: escrowdb.wire.CreditRound
-	(*CreditEnd)(nil),             // 26: escrowdb.wire.CreditEnd
-	(*ShardReport)(nil),           // 27: escrowdb.wire.ShardReport
-	(*StagedNetChangeReport)(nil), // 28: escrowdb.wire.StagedNetChangeReport
-	(*CutBatch)(nil),              // 29: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),         // 30: escrowdb.wire.RegionMessage
-	(*AccountCheck)(nil),          // 31: escrowdb.wire.AccountCheck
-	(*ExpiryQuery)(nil),           // 32: escrowdb.wire.ExpiryQuery
-	(*BalanceQuery)(nil),          // 33: escrowdb.wire.BalanceQuery
-	(*BalanceAnswer)(nil),         // 34: escrowdb.wire.BalanceAnswer
-	(*LinkStatus)(nil),            // 35: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),         // 36: escrowdb.wire.CatchUpStatus
-	(*BackfillGrant)(nil),         // 37: escrowdb.wire.BackfillGrant
-	(*StreamBatch)(nil),           // 38: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),         // 39: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),         // 40: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),          // 41: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),         // 42: escrowdb.wire.WitnessAnswer
-	(*RollbackNotice)(nil),        // 43: escrowdb.wire.RollbackNotice
-	(*Coverage)(nil),              // 44: escrowdb.wire.Coverage
-	(*SplitReadiness)(nil),        // 45: escrowdb.wire.SplitReadiness
-	(*DiskPosition)(nil),          // 46: escrowdb.wire.DiskPosition
-	(*Lateness)(nil),              // 47: escrowdb.wire.Lateness
-	(*PulseAnswer)(nil),           // 48: escrowdb.wire.PulseAnswer
-	(*Pulse)(nil),                 // 49: escrowdb.wire.Pulse
-	(*RelayedLateness)(nil),       // 50: escrowdb.wire.RelayedLateness
-	(*PlacementSummary)(nil),      // 51: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 52: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 53: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 54: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 55: escrowdb.wire.PayeePage
-	(*PayeeQuery)(nil),            // 56: escrowdb.wire.PayeeQuery
-	(*PayeeAnswer)(nil),           // 57: escrowdb.wire.PayeeAnswer
-	(*RaftEntry)(nil),             // 58: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 59: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 60: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 61: escrowdb.wire.Request
-	(*Response)(nil),              // 62: escrowdb.wire.Response
-	(*Cursor)(nil),                // 63: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 64: escrowdb.wire.Cut
-	(*SeedRequest)(nil),           // 65: escrowdb.wire.SeedRequest
-	(*SeedHeader)(nil),            // 66: escrowdb.wire.SeedHeader
-	(*SeedPage)(nil),              // 67: escrowdb.wire.SeedPage
-	(*WitnessRecord)(nil),         // 68: escrowdb.wire.WitnessRecord
+	(*GatewayWeights)(nil),        // 3: escrowdb.wire.GatewayWeights
+	(*WithdrawalLease)(nil),       // 4: escrowdb.wire.WithdrawalLease
+	(*RelayFrame)(nil),            // 5: escrowdb.wire.RelayFrame
+	(*ProxiedEnvelope)(nil),       // 6: escrowdb.wire.ProxiedEnvelope
+	(*RouteStatus)(nil),           // 7: escrowdb.wire.RouteStatus
+	(*ClockExchange)(nil),         // 8: escrowdb.wire.ClockExchange
+	(*Fragment)(nil),              // 9: escrowdb.wire.Fragment
+	(*Fingerprint)(nil),           // 10: escrowdb.wire.Fingerprint
+	(*RaftMessage)(nil),           // 11: escrowdb.wire.RaftMessage
+	(*LogEndReport)(nil),          // 12: escrowdb.wire.LogEndReport
+	(*FollowerReport)(nil),        // 13: escrowdb.wire.FollowerReport
+	(*LogChunk)(nil),              // 14: escrowdb.wire.LogChunk
+	(*SegmentUpload)(nil),         // 15: escrowdb.wire.SegmentUpload
+	(*MirrorChunk)(nil),           // 16: escrowdb.wire.MirrorChunk
+	(*FilterChunk)(nil),           // 17: escrowdb.wire.FilterChunk
+	(*StreamChunk)(nil),           // 18: escrowdb.wire.StreamChunk
+	(*BlockRange)(nil),            // 19: escrowdb.wire.BlockRange
+	(*Call)(nil),                  // 20: escrowdb.wire.Call
+	(*CallTimes)(nil),             // 21: escrowdb.wire.CallTimes
+	(*Reply)(nil),                 // 22: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),          // 23: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),           // 24: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),             // 25: escrowdb.wire.CreditAck
+	(*CreditRound)(nil),           // 26: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),             // 27: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),           // 28: escrowdb.wire.ShardReport
+	(*StagedNetChangeReport)(nil), // 29: escrowdb.wire.StagedNetChangeReport
+	(*CutBatch)(nil),              // 30: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),         // 31: escrowdb.wire.RegionMessage
+	(*AccountCheck)(nil),          // 32: escrowdb.wire.AccountCheck
+	(*ExpiryQuery)(nil),           // 33: escrowdb.wire.ExpiryQuery
+	(*BalanceQuery)(nil),          // 34: escrowdb.wire.BalanceQuery
+	(*BalanceAnswer)(nil),         // 35: escrowdb.wire.BalanceAnswer
+	(*LinkStatus)(nil),            // 36: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),         // 37: escrowdb.wire.CatchUpStatus
+	(*BackfillGrant)(nil),         // 38: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),           // 39: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),         // 40: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),         // 41: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),          // 42: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),         // 43: escrowdb.wire.WitnessAnswer
+	(*RollbackNotice)(nil),        // 44: escrowdb.wire.RollbackNotice
+	(*Coverage)(nil),              // 45: escrowdb.wire.Coverage
+	(*SplitReadiness)(nil),        // 46: escrowdb.wire.SplitReadiness
+	(*DiskPosition)(nil),          // 47: escrowdb.wire.DiskPosition
+	(*Lateness)(nil),              // 48: escrowdb.wire.Lateness
+	(*PulseAnswer)(nil),           // 49: escrowdb.wire.PulseAnswer
+	(*Pulse)(nil),                 // 50: escrowdb.wire.Pulse
+	(*RelayedLateness)(nil),       // 51: escrowdb.wire.RelayedLateness
+	(*PlacementSummary)(nil),      // 52: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 53: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 54: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 55: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 56: escrowdb.wire.PayeePage
+	(*PayeeQuery)(nil),            // 57: escrowdb.wire.PayeeQuery
+	(*PayeeAnswer)(nil),           // 58: escrowdb.wire.PayeeAnswer
+	(*RaftEntry)(nil),             // 59: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 60: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 61: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 62: escrowdb.wire.Request
+	(*Response)(nil),              // 63: escrowdb.wire.Response
+	(*Cursor)(nil),                // 64: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 65: escrowdb.wire.Cut
+	(*SeedRequest)(nil),           // 66: escrowdb.wire.SeedRequest
+	(*SeedHeader)(nil),            // 67: escrowdb.wire.SeedHeader
+	(*SeedPage)(nil),              // 68: escrowdb.wire.SeedPage
+	(*WitnessRecord)(nil),         // 69: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	46, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
-	7,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
-	47, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
+	47, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	8,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
+	48, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
 	2,  // 3: escrowdb.wire.Envelope.gateway_report:type_name -> escrowdb.wire.GatewayReport
-	3,  // 4: escrowdb.wire.Envelope.withdrawal_lease:type_name -> escrowdb.wire.WithdrawalLease
-	10, // 5: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	19, // 6: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	21, // 7: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	22, // 8: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	23, // 9: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	24, // 10: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	25, // 11: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
-	26, // 12: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
-	27, // 13: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	29, // 14: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	48, // 15: escrowdb.wire.Envelope.pulse_answers:type_name -> escrowdb.wire.PulseAnswer
-	49, // 16: escrowdb.wire.Envelope.pulses:type_name -> escrowdb.wire.Pulse
-	50, // 17: escrowdb.wire.Envelope.relayed_lateness:type_name -> escrowdb.wire.RelayedLateness
-	30, // 18: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	13, // 19: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	13, // 20: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	41, // 21: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	42, // 22: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	43, // 23: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
-	9,  // 24: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	51, // 25: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	51, // 26: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	52, // 27: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	53, // 28: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
-	8,  // 29: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	18, // 30: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	18, // 31: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	14, // 32: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	37, // 33: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	54, // 34: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	55, // 35: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	56, // 36: escrowdb.wire.Envelope.payee_queries:type_name -> escrowdb.wire.PayeeQuery
-	57, // 37: escrowdb.wire.Envelope.payee_answers:type_name -> escrowdb.wire.PayeeAnswer
-	6,  // 38: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	5,  // 39: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	4,  // 40: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	58, // 41: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	59, // 42: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	12, // 43: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
-	11, // 44: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
-	60, // 45: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	17, // 46: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	60, // 47: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
-	16, // 48: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
-	15, // 49: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
-	0,  // 50: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
-	61, // 51: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	20, // 52: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
-	62, // 53: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	20, // 54: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
-	63, // 55: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	63, // 56: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	64, // 57: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	28, // 58: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	45, // 59: escrowdb.wire.ShardReport.split_readiness:type_name -> escrowdb.wire.SplitReadiness
-	64, // 60: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	64, // 61: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	35, // 62: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	38, // 63: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	39, // 64: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	40, // 65: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	19, // 66: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	21, // 67: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	33, // 68: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
-	34, // 69: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
-	32, // 70: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
-	32, // 71: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
-	31, // 72: escrowdb.wire.RegionMessage.account_checks:type_name -> escrowdb.wire.AccountCheck
-	31, // 73: escrowdb.wire.RegionMessage.account_answers:type_name -> escrowdb.wire.AccountCheck
-	65, // 74: escrowdb.wire.RegionMessage.seed_requests:type_name -> escrowdb.wire.SeedRequest
-	66, // 75: escrowdb.wire.RegionMessage.seed_header:type_name -> escrowdb.wire.SeedHeader
-	67, // 76: escrowdb.wire.RegionMessage.seed_page:type_name -> escrowdb.wire.SeedPage
-	38, // 77: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	63, // 78: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	36, // 79: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	44, // 80: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
-	63, // 81: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	63, // 82: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	63, // 83: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	63, // 84: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	36, // 85: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	63, // 86: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	46, // 87: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	68, // 88: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
-	68, // 89: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	4,  // 4: escrowdb.wire.Envelope.withdrawal_lease:type_name -> escrowdb.wire.WithdrawalLease
+	3,  // 5: escrowdb.wire.Envelope.gateway_weights:type_name -> escrowdb.wire.GatewayWeights
+	11, // 6: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
+	20, // 7: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	22, // 8: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	23, // 9: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	24, // 10: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	25, // 11: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	26, // 12: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
+	27, // 13: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
+	28, // 14: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	30, // 15: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	49, // 16: escrowdb.wire.Envelope.pulse_answers:type_name -> escrowdb.wire.PulseAnswer
+	50, // 17: escrowdb.wire.Envelope.pulses:type_name -> escrowdb.wire.Pulse
+	51, // 18: escrowdb.wire.Envelope.relayed_lateness:type_name -> escrowdb.wire.RelayedLateness
+	31, // 19: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	14, // 20: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	14, // 21: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	42, // 22: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	43, // 23: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	44, // 24: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
+	10, // 25: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	52, // 26: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	52, // 27: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	53, // 28: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	54, // 29: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	9,  // 30: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	19, // 31: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	19, // 32: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	15, // 33: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	38, // 34: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	55, // 35: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	56, // 36: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	57, // 37: escrowdb.wire.Envelope.payee_queries:type_name -> escrowdb.wire.PayeeQuery
+	58, // 38: escrowdb.wire.Envelope.payee_answers:type_name -> escrowdb.wire.PayeeAnswer
+	7,  // 39: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	6,  // 40: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	5,  // 41: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
+	59, // 42: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	60, // 43: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	13, // 44: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
+	12, // 45: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
+	61, // 46: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	18, // 47: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	61, // 48: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	17, // 49: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
+	16, // 50: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
+	0,  // 51: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
+	62, // 52: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	21, // 53: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
+	63, // 54: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	21, // 55: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
+	64, // 56: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	64, // 57: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	65, // 58: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	29, // 59: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	46, // 60: escrowdb.wire.ShardReport.split_readiness:type_name -> escrowdb.wire.SplitReadiness
+	65, // 61: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	65, // 62: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	36, // 63: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	39, // 64: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	40, // 65: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	41, // 66: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	20, // 67: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	22, // 68: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	34, // 69: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
+	35, // 70: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
+	33, // 71: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
+	33, // 72: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
+	32, // 73: escrowdb.wire.RegionMessage.account_checks:type_name -> escrowdb.wire.AccountCheck
+	32, // 74: escrowdb.wire.RegionMessage.account_answers:type_name -> escrowdb.wire.AccountCheck
+	66, // 75: escrowdb.wire.RegionMessage.seed_requests:type_name -> escrowdb.wire.SeedRequest
+	67, // 76: escrowdb.wire.RegionMessage.seed_header:type_name -> escrowdb.wire.SeedHeader
+	68, // 77: escrowdb.wire.RegionMessage.seed_page:type_name -> escrowdb.wire.SeedPage
+	39, // 78: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	64, // 79: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	37, // 80: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	45, // 81: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
+	64, // 82: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	64, // 83: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	64, // 84: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	64, // 85: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	37, // 86: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	64, // 87: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	47, // 88: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	69, // 89: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	69, // 90: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -5044,15 +5114,15 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_wire_peer_proto_msgTypes[42].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package balancing
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 
 // Advisor answers GetGatewayRoutes. It is safe for concurrent use, and its zero value knows no gateway.
 //
-// The gateways lie side by side on one line, each as long as its weight, and the shards divide that line equally. A client's gateway for
+// The gateways lie side by side on one line, each as long as its weight, and the shards divide that line by theirs. A client's gateway for
 // a shard is one that overlaps the shard, with a probability in proportion to the overlap. The draw is a weighted rendezvous hash of the
 // client's ID, so all nodes give the same answer, and a change of the weights moves no more clients than it must.
 type Advisor struct {
@@ -41,36 +43,45 @@ type segment struct {
 	start, end float64
 }
 
-// SetWeights takes the region's nodes, and the result of Planner.ReceiveCost. If that names none of the gateways, they get equal weights.
-func (a *Advisor) SetWeights(nodes []config.Node, weights []uint32, shardCount int) {
-	updated := newLine(nodes, shardCount, func(index int) float64 {
-		if index >= len(weights) {
-			return 0
-		}
-		return float64(weights[index])
-	})
+// SetWeights takes the region's nodes, and the result of Planner.ReceiveReport or nil. Weights that name none of the gateways, or another
+// number of shards, count as equal.
+func (a *Advisor) SetWeights(nodes []config.Node, weights *wire.GatewayWeights, shardCount int) {
+	shardWeights := weights.GetShards()
+	if len(shardWeights) != shardCount {
+		shardWeights = slices.Repeat([]uint32{1}, shardCount)
+	}
+	updated := newLine(nodes, weights.GetGateways(), shardWeights)
 	if len(updated.segments) == 0 {
-		updated = newLine(nodes, shardCount, func(int) float64 { return 1 })
+		updated = newLine(nodes, slices.Repeat([]uint32{1}, len(nodes)), shardWeights)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.line = updated
 }
 
-func newLine(nodes []config.Node, shardCount int, getWeight func(index int) float64) line {
+// newLine requires positive shardWeights.
+func newLine(nodes []config.Node, gatewayWeights, shardWeights []uint32) line {
 	var segments []segment
-	total := 0.0
-	for index := range nodes {
-		if node, weight := &nodes[index], getWeight(index); node.Gateway && node.State == "" && weight > 0 {
-			segments = append(segments, segment{node.Name, total, total + weight})
-			total += weight
+	gatewayTotal, shardTotal := 0.0, 0.0
+	for index, weight := range gatewayWeights[:min(len(gatewayWeights), len(nodes))] {
+		if node := &nodes[index]; node.Gateway && node.State == "" && weight > 0 {
+			gatewayTotal += float64(weight)
+			segments = append(segments, segment{name: node.Name, end: gatewayTotal})
 		}
 	}
-	for index := range segments {
-		segments[index].start *= float64(shardCount) / total
-		segments[index].end *= float64(shardCount) / total
+	for _, weight := range shardWeights {
+		shardTotal += float64(weight)
 	}
-	return line{shardCount, segments}
+	shard, shardStart, start := 0, 0.0, 0.0
+	for index := range segments {
+		end := segments[index].end / gatewayTotal * shardTotal
+		for ; shard < len(shardWeights)-1 && end > shardStart+float64(shardWeights[shard]); shard++ {
+			shardStart += float64(shardWeights[shard])
+		}
+		segments[index].start, segments[index].end = start, float64(shard)+(end-shardStart)/float64(shardWeights[shard])
+		start = segments[index].end
+	}
+	return line{len(shardWeights), segments}
 }
 
 // GetGatewayRoutes returns the routes of a client at the monotonic time now.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const period = 250 * time.Millisecond
@@ -23,11 +24,15 @@ func newGateways(count int) (nodes []config.Node) {
 
 func listRoutes(nodes []config.Node, weights []uint32, shardCount, clientCount int) (routes [][]string) {
 	var advisor Advisor
-	advisor.SetWeights(nodes, weights, shardCount)
+	advisor.SetWeights(nodes, &wire.GatewayWeights{Gateways: weights}, shardCount)
 	for clientID := range clientCount {
 		routes = append(routes, advisor.GetGatewayRoutes(uint64(clientID), 0).GetGateways())
 	}
 	return routes
+}
+
+func reportCost(planner *Planner, now time.Duration, gateway config.NodeID, cost float64) []uint32 {
+	return planner.ReceiveReport(now, gateway, &wire.GatewayReport{Cost: float32(cost)}, 1).GetGateways()
 }
 
 func computeShares(routes [][]string) map[string]float64 {
@@ -108,10 +113,10 @@ func TestManyClientsRefreshLessOften(t *testing.T) {
 
 func TestPlannerWaitsForAllReportsAndDropsASilentGateway(t *testing.T) {
 	planner, first, second := NewPlanner(time.Second, 0), config.NewNodeID(0, 1), config.NewNodeID(0, 2)
-	require.Nil(t, planner.ReceiveCost(900*time.Millisecond, second, 0.5))
-	require.Equal(t, []uint32{0, medianWeight, medianWeight}, planner.ReceiveCost(time.Second, first, 0.5))
-	require.Equal(t, []uint32{0, minWeight, medianWeight}, planner.ReceiveCost(time.Second, first, 6))
-	require.Equal(t, []uint32{0, medianWeight, 0}, planner.ReceiveCost(2*time.Second, first, 6))
+	require.Nil(t, reportCost(planner, 900*time.Millisecond, second, 0.5))
+	require.Equal(t, []uint32{0, medianWeight, medianWeight}, reportCost(planner, time.Second, first, 0.5))
+	require.Equal(t, []uint32{0, minWeight, medianWeight}, reportCost(planner, time.Second, first, 6))
+	require.Equal(t, []uint32{0, medianWeight, 0}, reportCost(planner, 2*time.Second, first, 6))
 }
 
 // modelRegion has 17 gateways whose work follows their weights after a delay.
@@ -144,7 +149,7 @@ func (r *modelRegion) runFor(duration time.Duration) (maxWorkShare float64) {
 		for index := range r.meters {
 			r.workShares[index] = 0.1 + 0.4*r.costFactors[index]*float64(len(r.meters))*float64(r.pendingWeights[0][index])/total
 			r.meters[index].ObservePeriod(r.workShares[index], r.lostShares[index])
-			weights = r.planner.ReceiveCost(r.now, config.NewNodeID(0, index), r.meters[index].GetCost())
+			weights = reportCost(r.planner, r.now, config.NewNodeID(0, index), r.meters[index].GetCost())
 		}
 		r.pendingWeights, maxWorkShare = append(r.pendingWeights[1:], weights), max(maxWorkShare, slices.Max(r.workShares[:]))
 	}

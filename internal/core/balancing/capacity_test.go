@@ -8,27 +8,32 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // measurePeakDemand runs the weights and routes for two minutes, and returns the highest fraction of its time that any gateway needs in the
 // last 30 s. lostShares has an element per gateway, and shardLoads the work of each shard's requests, in gateways.
 func measurePeakDemand(lostShares, shardLoads []float64) (peakDemand float64) {
-	const delayPeriodCount = 6
+	const delayPeriodCount, requestsPerCore = 6, 4000
 	nodes, meters, planner := newGateways(len(lostShares)), make([]CostMeter, len(lostShares)), NewPlanner(time.Second, -time.Second)
-	pendingWeights := slices.Repeat([][]uint32{slices.Repeat([]uint32{1}, len(nodes))}, delayPeriodCount)
+	pendingWeights := make([]*wire.GatewayWeights, delayPeriodCount)
 	for now := time.Duration(0); now < 2*time.Minute; now += period {
-		var weights []uint32
-		for index, gateway := range newLine(nodes, len(shardLoads), func(index int) float64 { return float64(pendingWeights[0][index]) }).segments {
-			workShare := 0.0
+		var weights *wire.GatewayWeights
+		var advisor Advisor
+		advisor.SetWeights(nodes, pendingWeights[0], len(shardLoads))
+		for index, gateway := range advisor.line.segments {
+			workShare, rates := 0.0, []float32(nil)
 			for shard, load := range shardLoads {
-				workShare += load * max(0, min(gateway.end, float64(shard+1))-max(gateway.start, float64(shard)))
+				work := load * max(0, min(gateway.end, float64(shard+1))-max(gateway.start, float64(shard)))
+				workShare, rates = workShare+work, append(rates, float32(work*requestsPerCore))
 			}
 			if workShare *= 1 + 0.01*float64(index%3); now >= 90*time.Second { // Equal machines would hide an oscillation.
 				peakDemand = max(peakDemand, workShare+lostShares[index])
 			}
 			meters[index].ObservePeriod(min(workShare, 1-lostShares[index]), lostShares[index])
-			weights = planner.ReceiveCost(now, config.NewNodeID(0, index), meters[index].GetCost())
+			weights = planner.ReceiveReport(now, config.NewNodeID(0, index), &wire.GatewayReport{
+				Cost: float32(meters[index].GetCost()), WorkShare: float32(min(workShare, 1-lostShares[index])), ShardRates: rates,
+			}, len(shardLoads))
 		}
 		pendingWeights = append(pendingWeights[1:], weights)
 	}
@@ -59,8 +64,7 @@ func TestNoGatewayIsSaturatedWhileOthersHaveCapacity(t *testing.T) {
 		"all gateways are 90% busy": {make([]float64, 16), slices.Repeat([]float64{3.6}, 4), 0.95},
 	} {
 		t.Run(name, func(t *testing.T) {
-			peakDemand := measurePeakDemand(test.lostShares, test.shardLoads)
-			knownbugs.ExpectFailure(t, "routes-saturate-some-gateways", func(t require.TestingT) { require.Less(t, peakDemand, test.demandLimit) })
+			require.Less(t, measurePeakDemand(test.lostShares, test.shardLoads), test.demandLimit)
 		})
 	}
 }

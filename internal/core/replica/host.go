@@ -354,7 +354,9 @@ func (h *Host) Submit(request *wire.Request, index int, done func(index int, res
 		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("region %s is retired; send the request to its successor %s, or to any other region",
 			h.Cluster.Regions[h.Region].Name, h.Cluster.Regions[h.Lifecycles.GetDecider(h.Region)].Name)))
 	default:
-		h.requestCount++
+		if h.requestCount++; h.isGateway && request.Account != "" {
+			h.withdrawal.rates.CountRequest(request.Account, h.ShardCount)
+		}
 		h.router.Submit(request, index, done)
 	}
 }

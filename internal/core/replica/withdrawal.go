@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/balancing"
@@ -15,8 +14,9 @@ type withdrawalState struct {
 	// gateway is nil unless the node is one.
 	gateway *withdrawal.Gateway
 	cost    balancing.CostMeter
+	rates   balancing.RateMeter
 	// weights is the last Envelope.gateway_weights.
-	weights []uint32
+	weights *wire.GatewayWeights
 	// The planners are those of plannerTerm, in which this node led the coordinator.
 	planner       *withdrawal.Planner
 	weightPlanner *balancing.Planner
@@ -36,9 +36,10 @@ func (h *Host) reportGatewayLoad() {
 		sample.StolenShare = h.options.GetStolenShare()
 	}
 	h.withdrawal.cost.ObservePeriod(max(0, min(sample.Utilization, 1)-sample.StolenShare), max(sample.StolenShare, sample.StallShare))
+	shardRates := h.withdrawal.rates.FinishPeriod(h.Tuning.LatenessPeriod)
 	// The report joins the next batch, if the coordinator's leader also leads a shard.
 	if report := h.withdrawal.gateway.ObservePeriod(h.Now, sample); report != nil && !h.isDraining() && h.HasLeader(h.GetCoordinatorGroup()) {
-		report.Cost = float32(h.withdrawal.cost.GetCost())
+		report.Cost, report.ShardRates = float32(h.withdrawal.cost.GetCost()), shardRates
 		h.outbox.GetLeaderEnvelope(h.GetCoordinatorGroup()).GatewayReport = report
 	}
 }
@@ -53,8 +54,8 @@ func (h *Host) exchangeWithdrawals(from config.NodeID, envelope *wire.Envelope) 
 			h.Logger.Warn("this gateway is withdrawn", "cause", h.describeWithdrawal())
 		}
 	}
-	if len(envelope.GatewayWeights) > 0 {
-		state.weights = slices.Clone(envelope.GatewayWeights)
+	if envelope.GatewayWeights != nil {
+		state.weights = envelope.GatewayWeights
 	}
 	if envelope.GatewayReport == nil {
 		return
@@ -67,7 +68,7 @@ func (h *Host) exchangeWithdrawals(from config.NodeID, envelope *wire.Envelope) 
 		state.planner, state.plannerTerm = withdrawal.NewPlanner(h.Tuning.LatenessPeriod, h.Now), group.GetTerm()
 		state.weightPlanner = balancing.NewPlanner(withdrawal.GetReportTimeout(h.Tuning.LatenessPeriod), h.Now)
 	}
-	if weights := state.weightPlanner.ReceiveCost(h.Now, from, float64(envelope.GatewayReport.Cost)); weights != nil {
+	if weights := state.weightPlanner.ReceiveReport(h.Now, from, envelope.GatewayReport, h.ShardCount); weights != nil {
 		h.outbox.GetReadEnvelope(from).GatewayWeights = weights
 	}
 	if lease := state.planner.ReceiveReport(h.Now, from, envelope.GatewayReport); lease != nil {

@@ -63,7 +63,10 @@ var scenarioBugs = []plantedBug{
 		{"core/balancing/weights.go", "workShare + lostShareFactor*lostShare", "workShare + 0*lostShare"},
 	}},
 	{"route_to_a_silent_gateway", "", []substitution{
-		{"core/balancing/weights.go", "costReport{cost, now + p.reportTimeout}", "costReport{cost, now + 100*p.reportTimeout}"},
+		{"core/balancing/weights.go", "receivedReport{report, now + p.reportTimeout}", "receivedReport{report, now + 100*p.reportTimeout}"},
+	}},
+	{"busy_shard_gets_no_more_gateways", "", []substitution{
+		{"core/replica/host.go", "h.isGateway && request.Account != \"\"", "false"},
 	}},
 	{"weigh_gateways_before_all_have_reported", "", []substitution{
 		{"core/balancing/weights.go", "now < p.startTime+p.reportTimeout", "false"},

@@ -5,7 +5,26 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/wire"
 )
+
+func TestBusyShardGetsMoreGateways(t *testing.T) {
+	r, gateways, _ := startGatewayRegion(t)
+	const accountID = "us.busy"
+	for range 300 {
+		for range 30 {
+			gateways[0].process.submitRequest(&wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: accountID, TimeoutMs: 1000}, func(*wire.Response) {})
+		}
+		r.runFor(10 * time.Millisecond)
+	}
+	named := map[string]bool{}
+	for clientID := range uint64(600) {
+		named[gateways[1].process.pacer.Routes.GetGatewayRoutes(clientID, r.now).GetGateways()[ids.GetShard(accountID, r.cluster.ShardCount)]] = true
+	}
+	require.GreaterOrEqual(t, len(named), len(gateways)-1)
+}
 
 func TestRoutesAvoidSlowAndLostGatewaysAcrossAChangeOfLeader(t *testing.T) {
 	r, gateways, _ := startGatewayRegion(t)
