@@ -164,6 +164,7 @@ func (r *replayer) findSurvivors(writes []*Write) (survivors []*Write, _ error) 
 	results, err := r.lookUpWrites(writes)
 	for _, write := range writes {
 		if answer := results[write].GetAnswer(); answer != nil {
+			answer.Id = write.ID // The lookup is exact, also with match_any_region.
 			survivor, err := newWrite(r.cluster, &pb.AnsweredWrite{Request: write.message.Request, Answer: answer})
 			if err != nil {
 				return nil, err

@@ -233,6 +233,26 @@ func TestReplayKeepsThePrefixOfEachAnswer(t *testing.T) {
 	}
 }
 
+func TestReplayFindsAnUnansweredHoldAndFollowUpThatHaveSurvived(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixture(t)
+	f.loss.changeIsolation(-1)
+	var record []*replayedWrite
+	for _, text := range []string{
+		`create_hold {account_id: "us.a" id: "@.auth" to: "us.b" amount: 60 timeout {seconds: 900}}`,
+		`capture_hold {account_id: "us.a" id: "eu.bill" hold_id: "eu.auth" amount: 20 keep_open: true}`,
+	} {
+		require.Equal(t, pb.Status_confirmed, f.executeMessage(regionUS, text).GetWrite().GetStatus())
+		record = append(record, &replayedWrite{operation: f.parseMessage(regionUS, text)})
+	}
+	f.runFor(convergenceLimit)
+	f.loss.changeIsolation(1)
+	f.loseAndRestore()
+	require.Equal(t, []string{"unanswered us.auth", "unanswered eu.bill"}, f.replayLines(record...))
+	account := f.readAccount("us.a")
+	require.Equal(t, []string{"8980", "40"}, []string{account.Balance, account.Held})
+}
+
 func TestMatchAnyRegionNeedsClusterVersion6(t *testing.T) {
 	t.Parallel()
 	f := startAPIFixture(t, "us", "eu", func(s *scenario) { s.cluster.ClusterVersion = version.V5 })
