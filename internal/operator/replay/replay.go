@@ -123,7 +123,11 @@ func (r *replayer) replayWrites() ([]Problem, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.answered = append(r.answered, survivors...)
+	for _, survivor := range survivors {
+		if slices.Contains(r.regions, survivor.region) { // Otherwise a region has decided it before its retirement.
+			r.answered = append(r.answered, survivor)
+		}
+	}
 	slices.SortStableFunc(r.answered, compareTimestamps)
 	r.holds = listUnclosedHolds(listHoldHistories(r.answered))
 	r.endsForwarding, r.wasUnfunded = findForwardingEnds(r.answered), map[string]bool{}
