@@ -67,17 +67,20 @@ func (f *newRegionFlags) addRegion(ctx context.Context, s *adminSession) error {
 	if err := publish(ctx, s, found); err != nil {
 		return err
 	}
-	if index, _ = s.Cluster.FindRegion(f.name); index == len(s.Cluster.Regions)-1 {
-		if err := s.FinishAddition(ctx, f.skipsCommit); err != nil {
-			return err
-		}
+	if err := s.FinishAddition(ctx, f.name, f.skipsCommit); err != nil {
+		return err
 	}
+	index, _ = s.Cluster.FindRegion(f.name)
 	if s.Cluster.Regions[index].Lifecycle.State.IsBeforeOpening() {
 		s.logger.Printf("Region %s has caught up. Repeat the command without --prepare-only to open it, or with --abort.", f.name)
 		return nil
 	}
 	if err := f.updateFiles(ctx, s, &s.Cluster.Regions[index]); err != nil {
 		return err
+	}
+	if s.Cluster.IsClosed(index) {
+		s.logger.Printf("Region %s is added, but closed after a restore: run `escrowdb replay`, and then `escrowdb open %[1]s`.", f.name)
+		return nil
 	}
 	s.logger.Printf("Region %s is open. It fetches the earlier history in the background, which `escrowdb status` shows.", f.name)
 	return nil

@@ -199,10 +199,11 @@ func (c *Cluster) CheckNoPendingChange(exceptRegion int) error {
 			return fmt.Errorf("region %s has a pending split; finish or abort it with `escrowdb cluster split-shards`", region.Name)
 		}
 	}
-	return c.checkNoChangingRegion(exceptRegion)
+	return c.CheckNoChangingRegion(exceptRegion)
 }
 
-func (c *Cluster) checkNoChangingRegion(exceptRegion int) error {
+// CheckNoChangingRegion is CheckNoPendingChange without the check for a split.
+func (c *Cluster) CheckNoChangingRegion(exceptRegion int) error {
 	for index, region := range c.Regions {
 		if state := region.Lifecycle.State; index != exceptRegion && state.IsChanging() {
 			command := "retire-region"

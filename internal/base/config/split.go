@@ -56,7 +56,7 @@ var ErrGroupMoving = errors.New("is moving; if a command was interrupted, finish
 // host the parent, since a node can hold only one replica of the parent's group.
 func (c *Cluster) PlaceChildGroups(regionIndex int) error {
 	region, shardCount := &c.Regions[regionIndex], c.CountRegionShards(regionIndex)
-	if err := cmp.Or(version.Require(c.GetClusterVersion(), version.V6, "a split"), c.checkNoChangingRegion(-1)); err != nil {
+	if err := cmp.Or(version.Require(c.GetClusterVersion(), version.V6, "a split"), c.CheckNoChangingRegion(-1)); err != nil {
 		return err
 	}
 	if 2*shardCount > MaxShardCount {

@@ -102,9 +102,13 @@ var additionSteps = map[config.RegionState]string{
 	config.RegionMember:    "[3/3] Committed: region %s opens once every shard counts it",
 }
 
-// FinishAddition takes the last region from its present state to config.RegionOpen. With skipsCommit, it stops once it could commit.
-func (o *Operator) FinishAddition(ctx context.Context, skipsCommit bool) error {
-	index := len(o.Cluster.Regions) - 1
+// FinishAddition takes the named region from its present state to config.RegionOpen. With skipsCommit, it stops once it could commit.
+func (o *Operator) FinishAddition(ctx context.Context, name string, skipsCommit bool) error {
+	errReplaced := fmt.Errorf("another command, or a restore, has aborted or replaced the addition of region %s; start it again", name)
+	index, found := o.Cluster.FindRegion(name)
+	if !found {
+		return errReplaced
+	}
 	started := o.Cluster.Regions[index]
 	for state := started.Lifecycle.State; state.IsBeforeOpening(); state = o.Cluster.Regions[index].Lifecycle.State {
 		o.logger.Printf(additionSteps[state], started.Name)
@@ -114,9 +118,13 @@ func (o *Operator) FinishAddition(ctx context.Context, skipsCommit bool) error {
 				return "", err
 			}
 			switch region := &o.Cluster.Regions[index]; {
-			case region.Lifecycle.State == config.RegionAborted || !region.Lifecycle.State.IsCommitted() && region.Restore.Version != started.Restore.Version:
-				return "", fmt.Errorf("another command, or a restore, has aborted or replaced the addition of region %s; start it again", started.Name)
+			case region.Name != name || region.Lifecycle.State == config.RegionAborted ||
+				!region.Lifecycle.State.IsCommitted() && region.Restore.Version != started.Restore.Version:
+				return "", errReplaced
 			case region.Lifecycle.State == state:
+				if err := o.Cluster.CheckNoPendingChange(index); err != nil && !state.IsCommitted() {
+					return "", newConcurrentChangeError(err)
+				}
 				next, unmetCondition = PlanAdditionStep(o.Cluster, func(region int) map[string]*pb.NodeStatus { return o.FetchStatuses(ctx, region) })
 			}
 			return unmetCondition, nil
@@ -131,9 +139,18 @@ func (o *Operator) FinishAddition(ctx context.Context, skipsCommit bool) error {
 			return err
 		}
 	}
+	if index < len(o.Cluster.Regions)-1 {
+		return nil // Its shards report on the later addition.
+	}
 	return o.waitUntil(ctx, func() (string, error) {
 		return findClosedShard(o.Cluster, index, o.FetchStatuses(ctx, index)), nil
 	})
+}
+
+// newConcurrentChangeError wraps a result of config.Cluster.CheckNoPendingChange. Nodes accept both of two changes that start from the same
+// configuration, so each command repeats that check until its commit.
+func newConcurrentChangeError(err error) error {
+	return fmt.Errorf("two changes were started at the same time, so abort one and repeat the other: %w", err)
 }
 
 // findClosedShard returns a shard of an added region that rejects writes, since it has not committed the opening, or "".

@@ -214,6 +214,9 @@ func (o *Operator) RetireRegion(ctx context.Context, region, successor int, skip
 		var next *config.Cluster
 		err := o.waitUntil(ctx, func() (unmetCondition string, err error) {
 			if err = o.fetchConfigurations(ctx); err == nil && o.Cluster.Regions[region].Lifecycle == lifecycle {
+				if err := o.Cluster.CheckNoPendingChange(region); err != nil && !lifecycle.State.IsStopped() {
+					return "", newConcurrentChangeError(err)
+				}
 				next, unmetCondition = planner.PlanStep(o.Cluster, func(region int) map[string]*pb.NodeStatus { return o.FetchStatuses(ctx, region) })
 			}
 			return unmetCondition, cmp.Or(err, planner.Refusal)

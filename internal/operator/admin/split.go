@@ -196,6 +196,9 @@ func (o *Operator) findUnmetCommitCondition(ctx context.Context, targetCount int
 	if err := o.fetchConfigurations(ctx); err != nil || o.Cluster.ShardCount >= targetCount {
 		return "", err
 	}
+	if err := o.Cluster.CheckNoChangingRegion(-1); err != nil {
+		return "", newConcurrentChangeError(err)
+	}
 	var conditions []string
 	for _, region := range o.Cluster.ListMemberRegions() {
 		if !o.Cluster.HasChildGroups(region) {
