@@ -232,3 +232,16 @@ func TestMirrorLeavesARetiringRegion(t *testing.T) {
 	clear(f.regions[regionEU].store.objects)
 	f.requireRepairOfDeletedSegments(t)
 }
+
+// The tombstone is in the stream of a region with a lower index than the one that refuses the hold.
+func TestLateHoldIsDecidedOnceAfterItsTombstonesRegionHasRetiredToo(t *testing.T) {
+	f := startRetirementFixture(t)
+	f.retireRegion(regionSA, regionUS)
+	f.confirmWrites(regionUS, `void_hold {account_id: "sa.a" hold_id: "sa.late" id: "sa.void" allow_missing: true}`)
+	f.retireRegion(regionUS, regionEU)
+	const hold = `create_hold {account_id: "sa.a" id: "sa.late" to: "sa.b" amount: 1}`
+	first := f.executeOperation(regionEU, hold).GetWrite()
+	require.Equal(t, pb.Reason_hold_closed, first.GetReason())
+	require.Equal(t, first.GetTimestamp(), f.executeOperation(regionEU, hold).GetWrite().GetTimestamp())
+	require.NotNil(t, f.executeOperation(regionEU, `create_hold {account_id: "sa.a" id: "sa.late" to: "sa.b" amount: 2}`).GetError(), "a reused ID")
+}

@@ -11,7 +11,7 @@ import (
 // such an ID like its own, and needs no list of successors.
 
 // searchDeciders calls find with each origin that may have decided the ID of inherited, and with the name that it would have stored,
-// until that finds something. The retired region comes last, since a successor's refusal supersedes its tombstone.
+// until that finds something.
 func (x *Index) searchDeciders(inherited []byte, find func(origin int, name []byte) (bool, error)) (found bool, err error) {
 	region, name := postings.SplitStoredName(0, inherited)
 	if len(name) == 0 { // No opening stores a name.
@@ -29,10 +29,19 @@ func (x *Index) searchDeciders(inherited []byte, find func(origin int, name []by
 
 // findInheritedPayment is FindPayment for an inherited name. The names in record are as a successor would have stored them.
 func (x *Index) findInheritedPayment(accountID, inherited []byte, record *postings.Record) (bool, error) {
+	// A later decider's refusal of the hold supersedes a tombstone, so that is the result only if no origin has another.
+	tombstoneOrigin, tombstoneName := -1, postings.Name{}
 	found, err := x.searchDeciders(inherited, func(origin int, name []byte) (bool, error) {
 		stored := postings.NewName(name)
-		return x.findPaymentOfOrigin(accountID, origin, &stored, record)
+		found, err := x.findPaymentOfOrigin(accountID, origin, &stored, record)
+		if found && record.IsTombstone() {
+			tombstoneOrigin, tombstoneName, found = origin, stored, false
+		}
+		return found, err
 	})
+	if !found && err == nil && tombstoneOrigin >= 0 {
+		found, err = x.findPaymentOfOrigin(accountID, tombstoneOrigin, &tombstoneName, record)
+	}
 	if related := record.GetRelatedName(); found && len(related) > 0 && !postings.IsInheritedName(related) {
 		record.ReplaceRelatedName([]byte(postings.NewInheritedName(record.Origin, string(related))))
 	}
