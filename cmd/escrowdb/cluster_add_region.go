@@ -191,13 +191,7 @@ func (f *newRegionFlags) updateFiles(ctx context.Context, s *adminSession, regio
 	if s.dataDirectory != "" {
 		return devcluster.SendFault(ctx, s.dataDirectory, devcluster.ActionReload)
 	}
-	s.editEndpointsFiles("regions", func(endpoints *client.Endpoints) bool {
-		_, isListed := endpoints.Regions[region.Name]
-		if !isListed {
-			endpoints.Regions[region.Name] = newRegionEndpoints(region)
-		}
-		return !isListed
-	})
+	s.editEndpointsFiles("regions", func(endpoints *client.Endpoints) bool { return addMissingRegion(endpoints, region) })
 	if f.configPath == "" {
 		return nil
 	}

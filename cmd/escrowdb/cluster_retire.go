@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -74,10 +75,16 @@ func (s *adminSession) removeRetiredEndpoints(ctx context.Context) error {
 		return devcluster.SendFault(ctx, s.dataDirectory, devcluster.ActionReload)
 	}
 	s.editEndpointsFiles("regions", func(endpoints *client.Endpoints) bool {
-		previous := endpoints.Successors
+		previous, previousRegions := endpoints.Successors, endpoints.ListRegions()
 		endpoints.Successors = s.Cluster.GetSuccessorNames()
-		maps.DeleteFunc(endpoints.Regions, func(name string, _ client.RegionEndpoints) bool { return endpoints.Successors[name] != "" })
-		return !maps.Equal(previous, endpoints.Successors)
+		for name, successorName := range endpoints.Successors {
+			if _, isListed := endpoints.Regions[name]; isListed {
+				successor, _ := s.Cluster.FindRegion(successorName)
+				addMissingRegion(endpoints, &s.Cluster.Regions[successor])
+				delete(endpoints.Regions, name)
+			}
+		}
+		return !maps.Equal(previous, endpoints.Successors) || !slices.Equal(previousRegions, endpoints.ListRegions())
 	})
 	return nil
 }

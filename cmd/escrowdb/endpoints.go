@@ -29,6 +29,15 @@ func newRegionEndpoints(region *config.Region) (endpoints client.RegionEndpoints
 	return endpoints
 }
 
+// addMissingRegion lists region in endpoints, and reports whether they lacked it.
+func addMissingRegion(endpoints *client.Endpoints, region *config.Region) bool {
+	_, isListed := endpoints.Regions[region.Name]
+	if !isListed {
+		endpoints.Regions[region.Name] = newRegionEndpoints(region)
+	}
+	return !isListed
+}
+
 // updateEndpointsFile makes the endpoints files list the region's current nodes.
 func (s *adminSession) updateEndpointsFile(regionIndex int) {
 	region := &s.Cluster.Regions[regionIndex]

@@ -116,9 +116,9 @@ func writeEndpointsFiles(directory string, cluster *config.Cluster, token string
 		return err
 	}
 	endpoints := client.Endpoints{Token: token, CACertificate: string(certificate), Regions: map[string]client.RegionEndpoints{}}
-	endpoints.RevokedCertificates = cluster.RevokedCertificates
-	for _, region := range cluster.ListCommittedRegions() {
-		endpoints.Regions[region.Name] = newRegionEndpoints(&region)
+	endpoints.RevokedCertificates, endpoints.Successors = cluster.RevokedCertificates, cluster.GetSuccessorNames()
+	for _, region := range cluster.ListMemberRegions() {
+		addMissingRegion(&endpoints, &cluster.Regions[region])
 	}
 	return provision.WriteEndpoints(directory, &endpoints)
 }

@@ -73,6 +73,14 @@ func replayFiles(ctx context.Context, flags *apiFlags, paths []string, logger *l
 	}
 	startContext, cancel := context.WithTimeout(ctx, flags.timeout)
 	defer cancel()
+	for _, index := range regions {
+		// A region that was lost after the commit of its addition takes no request until the last step of that.
+		if region := operator.Cluster.Regions[index]; region.Lifecycle.State == config.RegionMember {
+			if err := operator.FinishAddition(startContext, region.Name, false); err != nil {
+				return nil, fmt.Errorf("finish the addition of region %s: %w; nothing was replayed", region.Name, err)
+			}
+		}
+	}
 	if err := operator.StartReplay(startContext, regions); err != nil {
 		return nil, fmt.Errorf("withdraw the mark of the previous replay: %w; nothing was replayed", err)
 	}
@@ -82,6 +90,9 @@ func replayFiles(ctx context.Context, flags *apiFlags, paths []string, logger *l
 	}
 	clients := map[int]*client.Client{}
 	for _, region := range regions {
+		// The file lacks an added region until its opening, and a restored one that had been retired.
+		addMissingRegion(endpoints, &operator.Cluster.Regions[region])
+		delete(endpoints.Successors, operator.Cluster.Regions[region].Name)
 		if clients[region], err = flags.openClient(endpoints, operator.Cluster.Regions[region].Name); err != nil {
 			return nil, err
 		}

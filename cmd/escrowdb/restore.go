@@ -170,9 +170,14 @@ func (r *restoreCommand) connectToPeers(ctx context.Context, regionNames []strin
 			return err
 		}
 	}
-	hasPeers := r.Cluster == nil || slices.ContainsFunc(r.Cluster.ListMemberRegions(), func(region int) bool {
-		return !slices.Contains(fencedNames, r.Cluster.Regions[region].Name)
-	})
+	hasPeers := r.Cluster == nil
+	for region := 0; !hasPeers && region < len(r.Cluster.Regions); region++ {
+		name := r.Cluster.Regions[region].Name
+		hasPeers = r.Cluster.Regions[region].Lifecycle.State.IsMember() && !slices.Contains(fencedNames, name)
+		if hasPeers && r.dataDirectory == "" && r.getEndpointsPath() == "" {
+			return fmt.Errorf("--config also has the region %s: name it too to restore every region, or pass --endpoints if it is running", name)
+		}
+	}
 	if hasPeers || r.runsOnNodes || r.dataDirectory != "" || r.getEndpointsPath() != "" {
 		if r.Endpoints, err = r.loadEndpoints(); err != nil {
 			return err

@@ -5,6 +5,9 @@ package faultsuite
 import (
 	"context"
 	"fmt"
+	"io"
+	"log"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -14,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/operator/admin"
 	"woodhaven.example/escrowdb/internal/testtools/bench"
 	"woodhaven.example/escrowdb/internal/testtools/porttest"
 )
@@ -131,4 +136,26 @@ func TestRegionIsAddedToADeployedCluster(t *testing.T) {
 	for _, source := range []string{"backup", "second"} {
 		d.run("restore us eu --config cluster/cluster.json --from %s --output restored-%[1]s --accept-data-loss", source)
 	}
+}
+
+// The endpoints file lists an added region only from its opening, but a restore needs a replay from its commit.
+func TestRegionIsRestoredBetweenItsCommitAndItsOpening(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.runCommand("account create us.alice --currency USD --opening-balance 100")
+	c.runCommand("cluster add-region ap --prepare-only")
+	endpoints, err := client.LoadEndpoints(filepath.Join(c.directory, "endpoints.json"))
+	require.NoError(t, err)
+	operator, err := admin.Connect(t.Context(), endpoints, log.New(io.Discard, "", 0))
+	require.NoError(t, err)
+	next := operator.Cluster.NewSuccessor()
+	next.SetRegionState(1, config.RegionMember)
+	require.NoError(t, operator.ApplyDurably(t.Context(), next))
+
+	c.applyToNodes("kill", listProcesses("ap")...)
+	c.runCommand("restore ap --accept-data-loss")
+	c.runCommand("replay " + os.DevNull)
+	c.runCommand("open ap")
+	require.Contains(t, c.runCommand("cluster add-region ap"), "is open")
+	c.runCommand("withdraw us.alice 100 --id ap.first")
 }
