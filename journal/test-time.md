@@ -44,3 +44,8 @@ An idle dev cluster of five regions takes 1.3 of those cores. Whatever shares th
 So the first table's verdict on skipping is reversed: the default run checks less, and CI the same. Whether a test is long no longer depends on the number of cores. All of `go test ./...` took 469 s, with the compilation of most packages.
 
 The short packages still run beside the cluster. One test under load, now a long one, also failed with two cores to itself, when the dev process stopped answering. That looked like the [overload of the proxies](bugs/relay-probes-prolong-proxy-overload.md).
+
+## Memory and disk of CI
+
+On 32 cores, a sweep of 100 seeds with 32 workers peaked at 52 GB, and the tests of `sim` took about 30 GB. CI runs both beside the planted bugs, so its sweep now has a worker for every third core.
+One run of the end-to-end tests kept 8.7 GB of clusters until its end, and CI has three such runs at once. A test that has passed now deletes the clusters that it has stopped.

@@ -29,9 +29,6 @@ func init() {
 		plantedBug{"token_omits_later_payers", "partition,pause", []substitution{
 			{"node/server/convert_token.go", "legs.ListChangedAccounts(transaction.Legs), true", "legs.ListChangedAccounts(transaction.Legs[:1]), true"},
 		}},
-		plantedBug{"marker_hides_reservation", "local_delay,partition", []substitution{
-			{"core/ledger/receive.go", "cmp.Or(l.Reservations.FindUnsettledTimestamp(), ", "cmp.Or(0, "},
-		}},
 		plantedBug{"restore_splits_transaction", "restore", []substitution{
 			{"core/ledger/transaction.go", "reachedShards = append(reachedShards, owner.Shard)\n		} else if", "reachedShards = append(reachedShards, owner.Shard)\n		}\n		if"},
 		}},
@@ -50,4 +47,9 @@ func init() {
 			{"core/shard/transaction/decider.go", "p.state == payerReserved && p.demand != demand {", "p.state == payerReserved && p.demand != demand && false {"},
 		}},
 	)
+	linkBugs["TestRemoteFreezeWaitsForAReservation"] = []plantedBug{
+		{"marker_hides_reservation", "", []substitution{
+			{"core/ledger/receive.go", "cmp.Or(l.Reservations.FindUnsettledTimestamp(), ", "cmp.Or(0, "},
+		}},
+	}
 }
