@@ -51,7 +51,7 @@ export class Node {
   advice: ResultBatch = create(ResultBatchSchema);
   /** Why the node takes no calls, or undefined. */
   failure: AttemptError | undefined;
-  /** The shortest time in which a probe on this stream was answered. */
+  /** The shortest time in which a probe or an operation on this stream was answered. */
   #minRoundTripMs: number | undefined;
 
   readonly #notConnected: AttemptError;
@@ -211,6 +211,9 @@ export class Node {
       this.#probeTime = undefined;
       if (includesHandshake) this.#sendProbe();
     }
+    // The first probes may have waited behind the start of this process, and a node that answers its operations gets no others.
+    const sendTime = batch.results[0] && this.#operations.getSendTime(Number(batch.results[0].tag));
+    if (sendTime !== undefined && this.#minRoundTripMs !== undefined) this.#minRoundTripMs = Math.min(this.#minRoundTripMs, performance.now() - sendTime);
     for (const result of batch.results.splice(0)) {
       const error = result.response.case === "error" ? result.response.value : undefined;
       this.#operations.completeAttempt(Number(result.tag), error ? AttemptError.fromOperationError(this.endpoint.name, error) : result);

@@ -25,8 +25,8 @@ export interface Attempt {
 export class OperationQueue {
   readonly #unsentWrites = new Set<Attempt>();
   readonly #unsentReads = new Set<Attempt>();
-  /** By tag, in the order of dueTime. */
-  readonly #sent = new Map<number, { attempt: Attempt; dueTime: number }>();
+  /** By tag, in the order of sendTime. */
+  readonly #sent = new Map<number, { attempt: Attempt; sendTime: number }>();
   #sentReadCount = 0;
   #lastTag = 0;
 
@@ -63,7 +63,7 @@ export class OperationQueue {
         if (size >= MAX_REQUEST_SIZE || this.#sent.size >= MAX_SENT_COUNT || (attempt.isRead && this.#sentReadCount >= MAX_SENT_READ_COUNT)) break;
         unsent.delete(attempt);
         this.#lastTag = (this.#lastTag + 1) >>> 0;
-        this.#sent.set(this.#lastTag, { attempt, dueTime: now + this.attemptTimeoutMs + RESULT_GRACE_MS });
+        this.#sent.set(this.#lastTag, { attempt, sendTime: now });
         this.#sentReadCount += Number(attempt.isRead);
         writer.tag(operations.number, WireType.LengthDelimited).fork().raw(attempt.body).tag(tag.number, WireType.Varint).uint32(this.#lastTag);
         if (attempt.token !== "") writer.tag(consistencyToken.number, WireType.LengthDelimited).string(attempt.token);
@@ -78,6 +78,11 @@ export class OperationQueue {
     return writer.tag(timeoutMs.number, WireType.Varint).uint32(timeout).tag(separateTokens.number, WireType.Varint).bool(true).finish();
   }
 
+  /** Returns undefined for an attempt that has ended. */
+  getSendTime(tag: number): number | undefined {
+    return this.#sent.get(tag)?.sendTime;
+  }
+
   /** Ignores the late result of an attempt that has ended. */
   completeAttempt(tag: number, outcome: Result | AttemptError): void {
     const attempt = this.#sent.get(tag)?.attempt;
@@ -88,8 +93,8 @@ export class OperationQueue {
   }
 
   failOverdue(now: number, failure: AttemptError): void {
-    for (const [tag, { dueTime }] of this.#sent) {
-      if (dueTime > now) return;
+    for (const [tag, { sendTime }] of this.#sent) {
+      if (sendTime + this.attemptTimeoutMs + RESULT_GRACE_MS > now) return;
       this.completeAttempt(tag, failure);
     }
   }

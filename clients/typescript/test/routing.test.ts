@@ -27,6 +27,19 @@ test("concurrent calls share a message", async (context) => {
   assert.equal(node.batches.length, 1);
 });
 
+test("slow first probes do not prolong the silence timeout", async (context) => {
+  // A stall of this process can exceed the call's timeout, so the test waits for one round without a stall.
+  await waitUntil(async () => {
+    const nodes = [new ScriptedNode(), new ScriptedNode()];
+    for (const node of nodes) node.probeDelayMs = 500;
+    const client = await openClient(context, { us: nodes });
+    await waitUntil(() => nodes.every((node) => node.probeCount >= 2));
+    const { id } = await client.deposit(DEPOSIT);
+    for (const node of nodes) node.isPaused = node.listIds().includes(id);
+    return client.deposit(DEPOSIT, { timeoutMs: 1000 }).then(Boolean, () => false);
+  });
+});
+
 test("a read waits for a write's message on a gateway with a batch interval", async (context) => {
   const node = new ScriptedNode();
   node.advice.batchIntervalUs = 6000;

@@ -29,6 +29,7 @@ export class ScriptedNode {
   status = create(NodeStatusSchema, { region: "us", ready: true, version: { clusterVersion: 6 } });
   isPaused = false;
   probeCount = 0;
+  probeDelayMs = 0;
   readonly batches: OperationBatch[] = [];
   readonly server = new Server();
   readonly #streams = new Set<ServerDuplexStream<OperationBatch, object>>();
@@ -52,7 +53,10 @@ export class ScriptedNode {
         if (isProbe) this.probeCount++;
         else this.batches.push(batch);
         const results = batch.operations.map((operation) => ({ tag: operation.tag, response: this.handleOperation(operation) })).filter(({ response }) => response);
-        if (!this.isPaused && (isProbe || results.length > 0)) stream.write(create(ResultBatchSchema, { ...this.advice, results }));
+        if (this.isPaused || (!isProbe && results.length === 0)) return;
+        const answer = create(ResultBatchSchema, { ...this.advice, results });
+        if (isProbe && this.probeDelayMs > 0) setTimeout(() => stream.write(answer), this.probeDelayMs);
+        else stream.write(answer);
       });
     });
     this.#register(Ledger.method.getStatus, "unary", (_: unknown, respond: sendUnaryData<object>) => {

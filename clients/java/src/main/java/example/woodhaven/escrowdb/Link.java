@@ -71,7 +71,7 @@ final class Link extends ClientCall.Listener<ResultBatch> {
   private long healthyTimeMillis;
   private boolean isClosed;
 
-  private record Attempt(Call<?> call, long dueTimeMillis) {}
+  private record Attempt(Call<?> call, long sendTimeNanos, long dueTimeMillis) {}
 
   Link(Dispatcher dispatcher, Region region, Node node) {
     this.dispatcher = dispatcher;
@@ -179,7 +179,7 @@ final class Link extends ClientCall.Listener<ResultBatch> {
       for (int size = 0; index < calls.size() && size < MAX_BATCH_SIZE && batch.getOperationsCount() < MAX_BATCH_COUNT; index++) {
         Call<?> call = calls.get(index);
         Operation operation = Methods.wrapOperation(call.request).setTag(++nextTag).build();
-        attempts.put(nextTag, new Attempt(call, getTimeMillis() + Call.ATTEMPT_TIMEOUT_MILLIS + ANSWER_MARGIN_MILLIS));
+        attempts.put(nextTag, new Attempt(call, flushTimeNanos, getTimeMillis() + Call.ATTEMPT_TIMEOUT_MILLIS + ANSWER_MARGIN_MILLIS));
         size += operation.getSerializedSize();
         batch.addOperations(operation).setTimeoutMs((int) Math.max(batch.getTimeoutMs(), Math.min(call.getRemainingMillis(), Call.ATTEMPT_TIMEOUT_MILLIS)));
       }
@@ -203,6 +203,8 @@ final class Link extends ClientCall.Listener<ResultBatch> {
     for (Result result : batch.getResultsList()) {
       Attempt attempt = attempts.remove(result.getTag());
       if (attempt != null) {
+        // The first probes may have waited behind the start of this process, and a node that answers its operations gets no others.
+        minRoundTripMillis = Math.min(minRoundTripMillis, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - attempt.sendTimeNanos()));
         deliverResult(attempt.call(), result);
       }
     }

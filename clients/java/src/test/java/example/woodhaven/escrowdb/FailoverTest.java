@@ -54,6 +54,17 @@ final class FailoverTest extends ClientFixture {
     waitUntilPrimary(client, first);
   }
 
+  @Test
+  void slowFirstProbesDoNotProlongTheSilenceTimeout() throws InterruptedException {
+    first.probeDelayMillis = 1300;
+    EscrowClient client = openClient(new ClientOptions(), formatRegion("us", formatNode(first, true), formatNode(second, false)));
+    waitUntil(() -> first.probeCount.get() >= 2);
+    waitUntilPrimary(client, first);
+    first.isPaused = true;
+    String id = client.withTimeout(Duration.ofMillis(2500)).deposit(DEPOSIT).join().getId();
+    assertTrue(first.listIds().contains(id) && second.listIds().contains(id));
+  }
+
   /** A load balancer can give every connection to a paused node, and none of those ever answers. */
   @Test
   void singleAddressGetsNewLinksWhileAllAreUnanswered() throws InterruptedException {

@@ -1,5 +1,6 @@
 package example.woodhaven.escrowdb;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Message;
 import example.woodhaven.escrowdb.v1.GatewayRoutes;
 import example.woodhaven.escrowdb.v1.GetGatewayRoutesRequest;
@@ -22,6 +23,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -38,6 +41,8 @@ final class FakeNode implements AutoCloseable {
   volatile ResultBatch advice = ResultBatch.getDefaultInstance();
   volatile GatewayRoutes routes = GatewayRoutes.getDefaultInstance();
   volatile boolean isPaused;
+  volatile long probeDelayMillis;
+  final AtomicInteger probeCount = new AtomicInteger();
   private final Server server;
 
   /** unaryTypes has the request and response prototypes of each RPC that unaryScript serves. */
@@ -107,6 +112,9 @@ final class FakeNode implements AutoCloseable {
       public void onMessage(OperationBatch batch) {
         if (batch.getOperationsCount() > 0) {
           batches.add(batch);
+        } else {
+          Uninterruptibles.sleepUninterruptibly(probeDelayMillis, TimeUnit.MILLISECONDS);
+          probeCount.incrementAndGet();
         }
         if (isPaused) {
           return;
