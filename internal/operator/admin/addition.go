@@ -150,7 +150,7 @@ func (o *Operator) FinishAddition(ctx context.Context, name string, skipsCommit 
 // newConcurrentChangeError wraps a result of config.Cluster.CheckNoPendingChange. Nodes accept both of two changes that start from the same
 // configuration, so each command repeats that check until its commit.
 func newConcurrentChangeError(err error) error {
-	return fmt.Errorf("two changes were started at the same time, so abort one and repeat the other: %w", err)
+	return fmt.Errorf("a concurrent command or a restore has left two changes pending, so abort one and repeat the other: %w", err)
 }
 
 // findClosedShard returns a shard of an added region that rejects writes, since it has not committed the opening, or "".
