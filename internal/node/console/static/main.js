@@ -120,10 +120,12 @@ async function renderReport(report) {
   renderShards(report);
   renderHotAccounts(report);
   // Only `escrowdb dev` names an extension: its payment and fault controls. A node never does.
-  if (report.extension && !isExtensionLoaded) {
-    isExtensionLoaded = true;
-    (await import(report.extension)).addControls(accountView, regions);
-  }
+  if (!report.extension) return;
+  const extension = await import(report.extension);
+  const servingRegions = regions.filter((region) => getRegionState(report, region) !== 'Joining');
+  if (isExtensionLoaded) extension.updateRegions(servingRegions);
+  else extension.addControls(accountView, servingRegions);
+  isExtensionLoaded = true;
 }
 
 /** Marks the panels that show the last report, if that is no longer current. */

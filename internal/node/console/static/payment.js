@@ -123,7 +123,8 @@ function describeHold(hold, initialAmount) {
 
 /** @type {(payment: Payment, apiPrefix: string) => Promise<{summary: string, refunds: Payment[]}>} */
 async function loadRefunds(payment, apiPrefix) {
-  if (payment.status !== 'confirmed' || !['transfer', 'capture'].includes(payment.kind)) return {summary: '', refunds: []};
+  const isForwarding = payment.id.includes('~');
+  if (payment.status !== 'confirmed' || isForwarding || !['transfer', 'capture'].includes(payment.kind)) return {summary: '', refunds: []};
   try {
     const path = `${getPaymentPath(apiPrefix, payment.account_id, payment.id)}/refunds?page_size=${maxRefundCount}`;
     /** @type {{refunds: Payment[], next_page_token: string}} */

@@ -9,8 +9,12 @@ import {listNodes, listRegions} from './samples.js';
 
 /** From best to worst. */
 const linkStates = ['unknown', 'direct', 'relayed', 'unreachable'];
-/** With more regions, a link's lag is only in its tooltip. */
-const maxLabeledRegions = 6;
+/** With more regions, the labels would overlap, so a link's lag is only in its tooltip. */
+const maxLabeledRegions = 5;
+const maxLargeCircleCount = 6;
+const center = {x: 240, y: 200};
+/** These states replace the count of a region's ready nodes. */
+const lifecycleStates = ['Joining', 'Draining', 'Retiring'];
 
 /**
  * @type {(report: ClusterReport, first: string, second: string) => {state: string, lag: number}}
@@ -35,7 +39,10 @@ const getButtonAttributes = (report) => (report.extension ? {tabindex: 0, role: 
 function createLink(report, first, second, isLabeled) {
   const {state, lag} = getLink(report, first.name, second.name);
   const ends = {x1: first.x, y1: first.y, x2: second.x, y2: second.y};
-  const [x, y] = [(first.x + second.x) / 2, (first.y + second.y) / 2];
+  // The links between opposite regions share their midpoint.
+  const isDiameter = Math.hypot((first.x + second.x) / 2 - center.x, (first.y + second.y) / 2 - center.y) < 1;
+  const labelFraction = isDiameter ? 0.35 : 0.5;
+  const [x, y] = [first.x + labelFraction * (second.x - first.x), first.y + labelFraction * (second.y - first.y)];
   const label = [createShape('rect', {x: x - 26, y: y - 9, width: 52, height: 18, rx: 9}), createShape('text', {x, y}, formatDuration(lag))];
   return createShape('g', {class: state, 'data-link': `${first.name} ${second.name}`, ...getButtonAttributes(report)},
     createShape('title', {}, `${first.name} – ${second.name}: ${state}, lag ${formatDuration(lag)}`),
@@ -47,7 +54,8 @@ function createRegion(report, {name, x, y}, index, radius) {
   const nodes = listNodes(report, name);
   const readyCount = countReadyNodes(report, name);
   const readyCaption = isClosed(report, name) ? 'Closed' : `${readyCount}/${nodes.length} up`;
-  const caption = readyCount > 0 ? readyCaption : getRegionState(report, name);
+  const state = getRegionState(report, name);
+  const caption = readyCount === 0 || lifecycleStates.includes(state) ? state : readyCaption;
   const descriptions = nodes.map((node) => `${node.name}${node.gateway ? ' (gateway)' : ''}: ${node.error ?? (node.report?.status.ready ? 'ready' : 'not ready')}`);
   const color = readyCount > 0 && !isClosed(report, name) ? getRegionColor(index) : 'var(--bad)';
   return createShape('g', {color, 'data-region': name, ...getButtonAttributes(report)},
@@ -63,11 +71,11 @@ export function renderTopology(report) {
   const vertices = regions.map((name, index) => {
     const angle = (2 * Math.PI * index) / regions.length;
     const scale = regions.length === 1 ? 0 : 1;
-    return {name, x: 240 + scale * 200 * Math.sin(angle), y: 206 - scale * 158 * Math.cos(angle)};
+    return {name, x: center.x + scale * 200 * Math.sin(angle), y: center.y - scale * 158 * Math.cos(angle)};
   });
-  const isSmall = regions.length <= maxLabeledRegions;
+  const [isLabeled, radius] = [regions.length <= maxLabeledRegions, regions.length <= maxLargeCircleCount ? 38 : 28];
   updateChildren(getElement('topology'), [
-    ...vertices.flatMap((first, index) => vertices.slice(index + 1).map((second) => createLink(report, first, second, isSmall))),
-    ...vertices.map((vertex, index) => createRegion(report, vertex, index, isSmall ? 38 : 28)),
+    ...vertices.flatMap((first, index) => vertices.slice(index + 1).map((second) => createLink(report, first, second, isLabeled))),
+    ...vertices.map((vertex, index) => createRegion(report, vertex, index, radius)),
   ]);
 }

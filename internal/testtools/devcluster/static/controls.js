@@ -16,9 +16,14 @@ const doubleClickIntervalMs = 500;
 /** @type {(region: string) => string} */
 const getRegionPrefix = (region) => `/dev/regions/${region}`;
 
+/** @type {(regions: string[]) => HTMLElement[]} */
+const createRegionOptions = (regions) => regions.map((region) => createElement('option', {value: region}, `in ${region}`));
+
 /** @type {(id: string, regions: string[], label: string) => HTMLElement} */
-const createRegionSelect = (id, regions, label) =>
-  createElement('select', {id, 'aria-label': label}, ...regions.map((region) => createElement('option', {value: region}, `in ${region}`)));
+const createRegionSelect = (id, regions, label) => createElement('select', {id, 'aria-label': label}, ...createRegionOptions(regions));
+
+/** @type {() => string[]} */
+const listSelectableRegions = () => [...getElement('dev-region').querySelectorAll('option')].map((option) => option.value);
 
 /** @type {(label: string, id: string, value: string) => HTMLElement} */
 const createField = (label, id, value) => createElement('label', {}, label, createElement('input', {id, value, spellcheck: 'false'}));
@@ -126,10 +131,10 @@ async function openAccount(id, regions) {
   }
 }
 
-/** @type {(accountView: AccountView, regions: string[]) => Promise<ActionResult>} */
-async function openAccounts(accountView, regions) {
+/** @type {(accountView: AccountView) => Promise<ActionResult>} */
+async function openAccounts(accountView) {
   const ids = [...new Set(['dev-from', 'dev-to'].map((id) => getInput(id).value.trim()))];
-  const results = await Promise.all(ids.map((id) => openAccount(id, regions)));
+  const results = await Promise.all(ids.map((id) => openAccount(id, listSelectableRegions())));
   accountView.showAccount(ids[0]);
   return {
     text: results.map((result) => `${result.text}.`).join(' '),
@@ -169,7 +174,7 @@ function addPaymentControls(accountView, regions) {
     event.preventDefault();
     runAction(() => sendPayment(accountView));
   });
-  openButton.addEventListener('click', () => runAction(() => openAccounts(accountView, regions)));
+  openButton.addEventListener('click', () => runAction(() => openAccounts(accountView)));
   const hint = createElement('span', {class: 'muted'}, 'Pay away from the home region, and watch the rights move.');
   getElement('account-card').before(createElement('section', {id: 'dev-controls', class: 'card'}, createElement('h2', {}, 'Send a payment ', hint), form));
   getInput('dev-region').value = regions[regions.length - 1];
@@ -197,6 +202,20 @@ function addFaultControls() {
     event.preventDefault();
     event.target?.dispatchEvent(new MouseEvent('click', {bubbles: true}));
   });
+}
+
+/**
+ * Lists regions in both selects, after an addition or a retirement. A select whose region is gone changes to the first one.
+ * @type {(regions: string[]) => void}
+ */
+export function updateRegions(regions) {
+  if (regions.join() === listSelectableRegions().join()) return;
+  for (const select of ['dev-region', 'dev-view-region'].map(getInput)) {
+    const selectedRegion = select.value;
+    select.replaceChildren(...createRegionOptions(regions));
+    if (regions.includes(selectedRegion)) select.value = selectedRegion;
+    else select.dispatchEvent(new Event('change'));
+  }
 }
 
 /** @type {(accountView: AccountView, regions: string[]) => void} */
