@@ -78,7 +78,7 @@ func (f *paymentFlags) registerPaymentFlags(command *cobra.Command) {
 func (f *paymentFlags) registerRepeatableFlags(command *cobra.Command) {
 	f.registerPaymentFlags(command)
 	command.Flags().BoolVar(&f.matchAnyRegion, "match-any-region", false,
-		"take a write with the same name under another prefix for this one, and find a hold or original payment under any prefix")
+		"treat a write whose ID differs only in its region prefix as the same write, and find a hold or original payment under any prefix")
 }
 
 func (f *paymentFlags) registerDebitFlags(command *cobra.Command) {

@@ -14,7 +14,7 @@ func newCloseCommand() *cobra.Command {
 	var successorID string
 	command := &cobra.Command{
 		Use:     "close ACCOUNT --successor ACCOUNT",
-		Short:   "End an account's debits for good, forward its money, and show which regions have applied that",
+		Short:   "Permanently refuse an account's debits, forward its money to a successor, and show which regions have applied that",
 		Example: "  escrowdb account close us.alice --successor eu.alice --id us.case-4712",
 		Args:    requireArgumentCount(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -88,7 +88,7 @@ func (s *adminSession) reportHealthy(region int, err error) error {
 }
 
 func newClusterCommand() *cobra.Command {
-	command := newParentCommand("cluster", "Add, drain, remove, replace and restart nodes")
+	command := newParentCommand("cluster", "Change a running cluster's nodes, shards, regions and version")
 	command.Long = "Changes a running cluster, with a token of the admin scope. An interrupted command can be run again."
 	command.AddCommand(
 		newAdminCommand(&cobra.Command{Use: "show", Short: "List the nodes and their replicas", Args: cobra.NoArgs}, showCluster),

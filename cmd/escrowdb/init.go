@@ -59,7 +59,7 @@ A gateway has no replicas, and counts for none of that. It batches the requests 
 	flags.StringArrayVar(&hostFlags, "host", nil, "one host, as REGION,ADDRESS[,OPTION...]; repeatable")
 	flags.StringVar(&outputDirectory, "output-dir", "cluster", "directory to write to")
 	flags.IntVar(&shardCount, "shards", 0,
-		"shards per region, which cannot change later (default: a third of the nodes in the largest region without its gateways, at least 4)")
+		"shards per region, which 'cluster split-shards' can double later (default: a third of the nodes in the largest region without its gateways, at least 4)")
 	registerLoadBalancerFlag(command, &loadBalancers)
 	archive.registerFlags(command)
 	command.MarkFlagsOneRequired("hosts", "host")
