@@ -107,7 +107,7 @@ func TestExamplesInTheDocs(t *testing.T) {
 		"CURL_HOME=" + directory, "XDG_CACHE_HOME=" + directory,
 		fmt.Sprintf("PATH=%s%c%s", filepath.Dir(binaryPath), os.PathListSeparator, os.Getenv("PATH")),
 	}
-	for _, page := range []string{"integrating.md", "transactions.md", "api.md", "cli.md"} {
+	for _, page := range []string{"integrating.md", "transactions.md", "closures.md", "warehouses.md", "api.md", "cli.md"} {
 		text, err := os.ReadFile(filepath.Join(moduleRoot, "docs", page))
 		require.NoError(t, err)
 		examples, script := examplePattern.FindAllStringSubmatch(string(text), -1), ""
