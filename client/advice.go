@@ -49,10 +49,13 @@ func (n *node) getBatchInterval() time.Duration {
 	return max(n.client.options.BatchInterval, n.getPace())
 }
 
-// getReadInterval is getBatchInterval for a batch that has only reads.
-func (n *node) getReadInterval() time.Duration {
-	if !n.isGateway {
-		return 0
+// computeNextSendTime returns the earliest time of the batch after one that is sent at now, whose earliest time was previous.
+//
+// The pace of a gateway limits the mean rate, with a burst of timing.GatewayBurstSize. So a stream below that rate delays almost no write.
+func (n *node) computeNextSendTime(previous, now time.Time) time.Time {
+	interval := n.getBatchInterval()
+	if !n.isGateway || !n.client.acceptsPace {
+		return now.Add(interval)
 	}
-	return timing.GetGatewayReadInterval(n.getPace())
+	return now.Add(max(previous.Sub(now), -(timing.GatewayBurstSize-1)*interval) + interval)
 }

@@ -63,7 +63,7 @@ type Options struct {
 	// BatchInterval is the minimum time between two messages to one node, and between its messages of results. An
 	// operation waits only if a message left less than that long ago. A longer interval saves CPU on both sides and adds
 	// up to twice its length to a call's latency. The limit is [MaxBatchInterval]; time.Nanosecond sends at once.
-	// By default each node chooses it from its load, and it is at least [DefaultBatchInterval].
+	// By default each node chooses it from its load, it is at least [DefaultBatchInterval], and a gateway gets short bursts without it.
 	// See journal/sdk-batching.md and journal/client-pace.md.
 	BatchInterval time.Duration
 	// DisableLeaderRouting sends operations to a gateway if the endpoints list any, and otherwise spreads them over all nodes,

@@ -63,7 +63,9 @@ type node struct {
 	window          sendWindow
 	// lateCount is the number of results to come for attempts that were abandoned on a congested link.
 	lateCount int
-	// hasUnsentWrite means that the sender must not wait for more operations.
+	// overlapTime is when an operation was last enqueued while another was pending.
+	overlapTime time.Time
+	// hasUnsentWrite becomes hasSentWrite with the next batch.
 	hasUnsentWrite bool
 	unaryCalls     map[*call]context.CancelFunc
 	// streamStart is zero while there is no stream. cancelStream is nil while no stream is open or being opened.
@@ -118,14 +120,11 @@ func (n *node) enqueueOperations(operations []*operation, now time.Time) bool {
 	if !n.isResponsive() {
 		return false
 	}
-	if len(n.unsent.recent) == 0 {
-		n.hasWork.notify()
+	if n.hasWork.notify(); !n.attempts.isEmpty() {
+		n.overlapTime = now
 	}
 	for _, pending := range operations {
-		if pending.dueTime = dueTime; pending.writeID != "" && !n.hasUnsentWrite {
-			n.hasUnsentWrite = true
-			n.hasWork.notify()
-		}
+		pending.dueTime, n.hasUnsentWrite = dueTime, n.hasUnsentWrite || pending.writeID != ""
 		if pending.call.startTime.After(n.newestCallTime) {
 			n.newestCallTime = pending.call.startTime
 		}

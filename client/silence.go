@@ -77,7 +77,8 @@ func (n *node) checkSilence() {
 	previousSize := n.precedingSize
 	n.precedingSize = n.connection.precedingSize.Load()
 	isReceiving := n.precedingSize != previousSize && n.isResponsive()
-	if isReceiving || n.streamStart.IsZero() || n.isIdleLocked() && !n.isProbeActive {
+	isDelayingReads := n.unansweredCount == 0 && len(n.unaryCalls) == 0 && n.getReadDelayLocked() > 0
+	if isReceiving || n.streamStart.IsZero() || (n.isIdleLocked() || isDelayingReads) && !n.isProbeActive {
 		n.silence, n.writeSilence, n.probeSilence = 0, 0, 0
 		n.mutex.Unlock()
 		return

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc/credentials"
@@ -31,6 +32,8 @@ type transferCounters struct {
 // preceded the probe. All other bytes say nothing about the node: a proxy sends its own control frames, and the responses of other nodes.
 type socket struct {
 	net.Conn
+	// raw is nil unless Conn is a socket of the kernel.
+	raw         syscall.RawConn
 	counters    *transferCounters
 	openSockets *sync.Map
 	// lastStreamID is that of the newest request, and probeStreamID its value at the last probe.
@@ -45,6 +48,9 @@ type socket struct {
 // newSocket is a key of openSockets until it is closed.
 func newSocket(plain net.Conn, counters *transferCounters, openSockets *sync.Map) *socket {
 	created := &socket{Conn: plain, counters: counters, openSockets: openSockets}
+	if kernelSocket, isKernelSocket := plain.(syscall.Conn); isKernelSocket {
+		created.raw, _ = kernelSocket.SyscallConn() // It fails only for a nil connection.
+	}
 	openSockets.Store(created, nil)
 	return created
 }
@@ -55,6 +61,14 @@ func (s *socket) Read(buffer []byte) (size int, err error) {
 	s.undeliveredSize, err = s.Conn.Read(buffer)
 	s.counters.receivedSize.Add(uint64(s.undeliveredSize))
 	return s.undeliveredSize, err
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	size, err := s.Conn.Write(data)
+	if s.raw != nil {
+		delayAcknowledgements(s.raw)
+	}
+	return size, err
 }
 
 func (s *socket) Close() error {

@@ -120,7 +120,7 @@ func (n *node) deliverResults(answered []*operation, batch *pb.ResultBatch) {
 // which Recv also reports.
 func (n *node) runSender(ctx context.Context, stream grpc.ClientStream) {
 	var buffer []attempt
-	var nextSendTime, nextReadTime time.Time
+	var nextSendTime time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -133,34 +133,16 @@ func (n *node) runSender(ctx context.Context, stream grpc.ClientStream) {
 			// The scheduler runs a woken goroutine next. Yielding lets callers that are already runnable join the batch.
 			runtime.Gosched()
 		}
-		n.waitForWrite(ctx, nextReadTime)
+		n.waitForWrite(ctx)
 		attempts, needsProbe := n.takeUnsent(buffer, time.Now())
-		if now := time.Now(); len(attempts) > 0 {
-			nextSendTime, nextReadTime = now.Add(n.getBatchInterval()), now.Add(n.getReadInterval())
+		if len(attempts) > 0 {
+			nextSendTime = n.computeNextSendTime(nextSendTime, time.Now())
 		}
 		if needsProbe && stream.SendMsg(encodedBatch{}) != nil || n.sendAttempts(stream, attempts) != nil {
 			return
 		}
 		clear(attempts)
 		buffer = attempts[:0]
-	}
-}
-
-// waitForWrite returns once a write or a probe is queued, or at deadline.
-func (n *node) waitForWrite(ctx context.Context, deadline time.Time) {
-	for delay := time.Until(deadline); delay > 0; delay = time.Until(deadline) {
-		n.mutex.Lock()
-		isUrgent := n.hasUnsentWrite || n.isProbeUnsent
-		n.mutex.Unlock()
-		if isUrgent {
-			return
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-n.hasWork:
-		case <-time.After(delay):
-		}
 	}
 }
 

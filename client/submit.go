@@ -78,6 +78,7 @@ type operation struct {
 	// isSentRead means that the current attempt counts toward maxSentReads.
 	isSentRead      bool
 	needsTwoRegions bool
+	isDefaultRead   bool
 	// dueTime is the deadline of the current attempt or, in the retry queue, when to start the next.
 	dueTime time.Time
 	// sendDelay runs from the start of the call until the last attempt was sent.
@@ -119,7 +120,7 @@ func (c *Client) Submit(
 		state := &states[index]
 		state.call, state.index, state.callerTag = shared, index, request.GetTag()
 		state.accountID, state.writeID = c.assignID(request, now)
-		state.needsTwoRegions = request.GetDurability() == TwoRegions
+		state.needsTwoRegions, state.isDefaultRead = request.GetDurability() == TwoRegions, isDefaultRead(request)
 		bodySize += request.SizeVT()
 	}
 	bodies := make([]byte, bodySize)

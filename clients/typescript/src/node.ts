@@ -21,7 +21,7 @@ const MAX_ROUND_TRIP_MS = 500;
 /** A gateway sends nothing unasked, so one that is not serving gets a probe this often. */
 const RECOVERY_PROBE_INTERVAL_MS = 500;
 const MAX_BATCH_INTERVAL_MS = 20;
-/** On a gateway, a read waits up to this many batch intervals for a write with which it can share a message, as in timing.GetGatewayReadInterval. */
+/** On a gateway, a read waits up to this many batch intervals for a write with which it can share a message. */
 const READ_INTERVAL_FACTOR = 3;
 
 /** What a node needs of its region. */

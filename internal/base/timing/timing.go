@@ -33,12 +33,16 @@ const (
 	MaxRequestTimeout = time.Minute
 	// MaxBatchInterval is the limit on the batch interval of an Execute stream.
 	MaxBatchInterval = 20 * time.Millisecond
+	// GatewayBurstSize is the number of batches that a client may send to a gateway without an interval, after a pause.
+	GatewayBurstSize = 4
+	// FullReadBatchSize is the number of reads from which a batch to a gateway does not wait for GetGatewayReadDelay.
+	FullReadBatchSize = 8
 )
 
-// GetGatewayReadInterval returns how long after the last message on a stream to a gateway, in either direction, reads wait for a
-// write with which they can share the next. batchInterval is the gateway's pace.
-func GetGatewayReadInterval(batchInterval time.Duration) time.Duration {
-	return min(3*batchInterval, MaxBatchInterval)
+// GetGatewayReadDelay returns how long a default account read waits to share a packet on a gateway whose pace is batchInterval: an
+// operation in its client, and a unary response in the gateway.
+func GetGatewayReadDelay(batchInterval time.Duration) time.Duration {
+	return min(6*batchInterval, 2*MaxBatchInterval)
 }
 
 // Timer limits the frequency of an action in code that is passed its time. The zero value is due.

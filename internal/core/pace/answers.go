@@ -7,25 +7,34 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// IsUrgent reports whether a result is sent at once although the stream is paced: that of a local write, or the first of its batch.
-// Any other joins the next message. So reads, which end after the writes of their batch, cause no messages on a busy stream. The
-// batches to a gateway are small, and many have no write, so there the first result waits too.
+// IsUrgent reports whether a result is sent at once although the stream is paced. Any other joins the next message. On a gateway, only
+// that of a default read waits. Elsewhere, that of a local write and the first of its batch are urgent, so reads, which end after the
+// writes of their batch, cause no messages on a busy stream.
 func (a *Advice) IsUrgent(request *wire.Request, response *wire.Response, isFirstOfBatch bool) bool {
-	return a.BatchInterval > 0 && (isFirstOfBatch && !a.IsGateway || request.IsWrite() && !response.CrossRegion)
+	if a.IsGateway {
+		return a.BatchInterval > 0 && !IsDefaultRead(request)
+	}
+	return a.BatchInterval > 0 && (isFirstOfBatch || request.IsWrite() && !response.CrossRegion)
 }
 
-// GetAnswerTimeout returns how long after a stream's last message the results that are not urgent wait for the next.
-func (a *Advice) GetAnswerTimeout() time.Duration {
-	if a.IsGateway {
-		return timing.GetGatewayReadInterval(a.BatchInterval)
+// GetAnswerDelay returns how long a result that is not urgent waits for others in flight, if the stream's last message has the age
+// messageAge. Streams to a gateway are sparse, so there that age is usually too high to be a useful bound.
+func (a *Advice) GetAnswerDelay(messageAge time.Duration) time.Duration {
+	if a.IsGateway && a.BatchInterval > 0 {
+		return timing.GetGatewayReadDelay(a.BatchInterval) / 2
 	}
-	return 2 * a.BatchInterval
+	return 2*a.BatchInterval - messageAge
+}
+
+// IsDefaultRead is false for a session read and one with allow_pending_credits, which callers choose for their latency.
+func IsDefaultRead(request *wire.Request) bool {
+	return request.Operation == wire.Operation_GET_ACCOUNT && request.Session == nil && !request.AllowPendingCredits
 }
 
 // GetResponseDelay returns how long the response to a unary request may wait for another on its connection. Only a default read on a
-// loaded gateway waits, and at most as long as one on a stream does in both directions.
+// loaded gateway waits.
 func (p *Pacer) GetResponseDelay(request *wire.Request) time.Duration {
-	if request.Operation != wire.Operation_GET_ACCOUNT || request.Session != nil || request.AllowPendingCredits {
+	if !IsDefaultRead(request) {
 		return 0
 	}
 	p.mutex.Lock()
@@ -33,5 +42,5 @@ func (p *Pacer) GetResponseDelay(request *wire.Request) time.Duration {
 	if !p.state.IsGateway {
 		return 0
 	}
-	return 2 * timing.GetGatewayReadInterval(p.getBatchInterval())
+	return timing.GetGatewayReadDelay(p.getBatchInterval())
 }

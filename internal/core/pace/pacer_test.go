@@ -101,13 +101,14 @@ func TestLoadIsTheShareOfTheFullByteRate(t *testing.T) {
 	}
 }
 
-func TestOnlyLocalWritesAndFirstResultsAreUrgent(t *testing.T) {
-	read, write := &wire.Request{Operation: wire.Operation_GET_PAYMENT, PaymentId: "us.k"}, &wire.Request{PaymentId: "us.k"}
+func TestUrgentResultsDependOnTheRole(t *testing.T) {
+	read, write := &wire.Request{Operation: wire.Operation_GET_ACCOUNT}, &wire.Request{PaymentId: "us.k"}
 	leader, gateway := &Advice{BatchInterval: roundInterval}, &Advice{BatchInterval: roundInterval, NodeState: NodeState{IsGateway: true}}
 	for _, advice := range []*Advice{leader, gateway} {
 		require.True(t, advice.IsUrgent(write, &wire.Response{}, false))
 		require.Equal(t, advice == leader, advice.IsUrgent(read, &wire.Response{}, true))
 		require.False(t, advice.IsUrgent(read, &wire.Response{}, false))
-		require.False(t, advice.IsUrgent(write, &wire.Response{CrossRegion: true}, false))
+		require.Equal(t, advice == gateway, advice.IsUrgent(write, &wire.Response{CrossRegion: true}, false))
+		require.Equal(t, advice == gateway, advice.IsUrgent(&wire.Request{Operation: wire.Operation_GET_PAYMENT, PaymentId: "us.k"}, &wire.Response{}, false))
 	}
 }

@@ -98,3 +98,16 @@ func TestInvalidAcceptPaceIsRejected(t *testing.T) {
 	_, err := executeBatches(metadata.AppendToOutgoingContext(withAuthorization(t.Context(), f.writeHeader), "accept-pace", "1"), t, f)
 	require.ErrorContains(t, err, "Accept-Pace")
 }
+
+func TestReadResultsOnAGatewayWaitFromTheirCompletion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := new(pace.Pacer)
+		for range 100 {
+			pacer.SetNodeState(pace.NodeState{IsGateway: true, Utilization: 1})
+		}
+		expectedDelays := []time.Duration{20 * time.Millisecond, 0, 0, 0, 0}
+		executePacedBatch(t, pacer, true, [][]int{{3}, {0}, {4, 1}, {2}, {5}}, func(step int, delay time.Duration, _ pace.Advice) {
+			require.Equal(t, expectedDelays[step], delay, "step %d", step)
+		})
+	})
+}

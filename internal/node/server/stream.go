@@ -69,6 +69,8 @@ type executeStream struct {
 	unansweredProbeCount atomic.Int64
 	// closeReason is set once the stream takes no more batches; io.EOF if the client has finished.
 	closeReason error
+	// answerTime is that of the last message.
+	answerTime time.Time
 	// intervalTimer wakes the sender at the end of the batch interval.
 	intervalTimer *time.Timer
 }
@@ -180,9 +182,9 @@ func (e *executeStream) scheduleProbeAnswer() {
 }
 
 // exchangeCompletions releases the capacity of the sent completions and reuses their slice. It blocks until there is
-// a probe, an urgent result, or new completions and either nextSendTime has come or no others can follow. It returns
+// a probe, an urgent result, or new completions and either their time has come or no others can follow. It returns
 // the close reason when the stream is finished, and the context's status when the call ends before that.
-func (e *executeStream) exchangeCompletions(sent []completion, nextSendTime time.Time) ([]completion, error) {
+func (e *executeStream) exchangeCompletions(sent []completion, interval time.Duration) ([]completion, error) {
 	clear(sent)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -198,14 +200,17 @@ func (e *executeStream) exchangeCompletions(sent []completion, nextSendTime time
 		}
 		e.senderReady.Wait()
 	}
+	messageAge := time.Since(e.answerTime)
+	sendTime := time.Now().Add(max(0, interval-messageAge, e.advice.Load().GetAnswerDelay(messageAge)))
 	for len(e.completions) < e.inFlightCount && !e.isProbePending && !e.hasUrgentResult {
-		delay := time.Until(nextSendTime)
+		delay := time.Until(sendTime)
 		if delay <= 0 {
 			break
 		}
 		e.waitForSignal(delay)
 	}
 	completions := e.completions
+	e.answerTime = time.Now()
 	e.completions, e.isProbePending, e.hasUrgentResult = sent[:0], false, false
 	return completions, nil
 }
@@ -231,17 +236,15 @@ func (e *executeStream) sendResults() error {
 	renderer := resultRenderer{converter: e.service.converter}
 	interval := getCallOptions(ctx).batchInterval
 	var completions []completion
-	var nextSendTime time.Time
 	for {
 		var err error
-		if completions, err = e.exchangeCompletions(completions, nextSendTime); err != nil {
+		if completions, err = e.exchangeCompletions(completions, interval); err != nil {
 			return err
 		}
 		e.service.metrics.observeCompletions(completions, e.service.getUptime())
 		e.service.finishStreamTimings(completions)
 		renderer.retryDelay = e.service.queue.getRetryDelay()
 		advice := e.advice.Load()
-		nextSendTime = time.Now().Add(max(interval, advice.GetAnswerTimeout()))
 		for range e.unansweredProbeCount.Swap(0) {
 			if err := e.sendMessage(&pb.ResultBatch{}, advice); err != nil {
 				return err

@@ -36,9 +36,9 @@ type executeStream struct {
 	unsent []streamOperation
 	// receivedAdvice is that of the last answer.
 	receivedAdvice pace.Advice
-	// A write may be sent from nextSendTime, and a batch of reads from nextReadTime. sendCount counts the batches.
-	nextSendTime, nextReadTime time.Duration
-	sendCount                  int
+	// A batch may be sent from nextSendTime. sendCount counts the batches.
+	nextSendTime time.Duration
+	sendCount    int
 
 	// The node's end.
 	activity      pace.Stream
@@ -74,8 +74,8 @@ func (p *process) sendAsClient(clientIndex int, request *wire.Request, done resp
 	request.Client = uint32(clientIndex)
 	stream.unsent = append(stream.unsent, streamOperation{request, done})
 	sendTime, sendCount := stream.nextSendTime, stream.sendCount
-	if !request.IsWrite() {
-		sendTime = max(sendTime, stream.nextReadTime)
+	if p.isGateway() && pace.IsDefaultRead(request) && len(stream.unsent) < timing.FullReadBatchSize {
+		sendTime = max(sendTime, s.now+timing.GetGatewayReadDelay(stream.receivedAdvice.BatchInterval))
 	}
 	if len(stream.unsent) == 1 || p.isGateway() {
 		s.scheduleAfter(max(0, sendTime-s.now)+s.random.drawUniform(s.scenario.batchDelay), func() {
@@ -88,9 +88,11 @@ func (p *process) sendAsClient(clientIndex int, request *wire.Request, done resp
 
 func (e *executeStream) sendBatch() {
 	batch := e.unsent
-	if e.unsent, e.nextSendTime, e.sendCount = nil, e.s.now+max(e.receivedAdvice.BatchInterval, sdk.DefaultBatchInterval), e.sendCount+1; e.isGateway() {
-		e.nextReadTime = e.s.now + timing.GetGatewayReadInterval(e.receivedAdvice.BatchInterval)
+	interval, startTime := max(e.receivedAdvice.BatchInterval, sdk.DefaultBatchInterval), e.s.now
+	if e.isGateway() {
+		startTime = max(e.nextSendTime, e.s.now-(timing.GatewayBurstSize-1)*interval)
 	}
+	e.unsent, e.nextSendTime, e.sendCount = nil, startTime+interval, e.sendCount+1
 	e.s.scheduleAfter(e.s.drawHopDelay(), func() {
 		e.runAfterWork(packetCost+time.Duration(len(batch))*streamOperationCost, func() { e.receiveBatch(batch) })
 	})
@@ -106,7 +108,7 @@ func (e *executeStream) receiveBatch(batch []streamOperation) {
 			if e.advice.IsUrgent(operation.request, response, isFirst) || len(e.completed) == e.inFlightCount {
 				e.scheduleAnswer(e.s.now)
 			} else if len(e.completed) == 1 {
-				e.scheduleAnswer(e.answerTime + max(e.advice.GetAnswerTimeout(), sdk.DefaultBatchInterval))
+				e.scheduleAnswer(max(e.s.now+e.advice.GetAnswerDelay(e.s.now-e.answerTime), e.answerTime+sdk.DefaultBatchInterval))
 			}
 			isFirst = false
 		})

@@ -36,7 +36,7 @@ final class Link extends ClientCall.Listener<ResultBatch> {
   private static final long SILENCE_TIMEOUT_MILLIS = 200;
   private static final long STATUS_INTERVAL_MILLIS = 250;
   private static final long MAX_PACE_MICROS = 20_000;
-  /** A read waits up to this many paces for a write with which it can share a packet, as in timing.GetGatewayReadInterval. */
+  /** A read waits up to this many paces for a write with which it can share a packet. */
   private static final int READ_PACE_FACTOR = 3;
   private static final int MAX_BATCH_COUNT = 1024;
   private static final int MAX_BATCH_SIZE = 1 << 20;
