@@ -37,5 +37,5 @@ The price is 20 ms more for a default read on a loaded gateway. A sequential cal
 - Not built: a stream without its two goroutines. The gateway's CPU time and wake-ups equal those of unary calls already.
 - The monitor's tick is 5% of the client's profile, and was kept. grpc-go's writer and reader are 37%. The unary generator does not use grpc-go, so the generators do not compare.
 - A stream's `reply` stage can include the packets of streams that were answered earlier in the same turn, whereas unary responses are all timed before the first write. This is from the code, and was not measured.
-- The Java and TypeScript clients get only the gateway's change.
+- The Java and TypeScript clients have the bursts and the gateway's change, which were not measured with them. Their reads wait as before.
 - Whether 18% fewer segments close the gap needs the one-core machines.

@@ -23,6 +23,8 @@ const RECOVERY_PROBE_INTERVAL_MS = 500;
 const MAX_BATCH_INTERVAL_MS = 20;
 /** On a gateway, a read waits up to this many batch intervals for a write with which it can share a message. */
 const READ_INTERVAL_FACTOR = 3;
+/** The messages that a gateway may get without an interval after a pause, as in timing.GatewayBurstSize. */
+const GATEWAY_BURST_SIZE = 4;
 
 /** What a node needs of its region. */
 export interface NodeOwner extends ChannelSettings {
@@ -66,6 +68,8 @@ export class Node {
   /** When the unanswered probe was sent. */
   #probeTime: number | undefined;
   #lastSendTime = -Infinity;
+  /** The start of the current batch interval. On a gateway, it precedes `#lastSendTime` by the unused part of a burst. */
+  #intervalStartTime = -Infinity;
   /** When the scheduled message is due, or Infinity. */
   #sendDueTime = Infinity;
   #sendTimer: NodeJS.Timeout | undefined;
@@ -229,7 +233,8 @@ export class Node {
   #scheduleSend(): void {
     if (!this.#operations.hasUnsent) return;
     const factor = this.endpoint.gateway === true && !this.#operations.hasUnsentWrite ? READ_INTERVAL_FACTOR : 1;
-    const dueTime = this.#lastSendTime + Math.min((factor * this.advice.batchIntervalUs) / 1000, MAX_BATCH_INTERVAL_MS);
+    const startTime = factor === 1 ? this.#intervalStartTime : this.#lastSendTime;
+    const dueTime = startTime + Math.min((factor * this.advice.batchIntervalUs) / 1000, MAX_BATCH_INTERVAL_MS);
     if (dueTime >= this.#sendDueTime) return;
     clearTimeout(this.#sendTimer);
     const delayMs = dueTime - performance.now();
@@ -245,6 +250,10 @@ export class Node {
       this.#connection?.stream.write(batch);
       this.#lastSendTime = now;
     }
+    if (this.#lastSendTime !== now) return;
+    const intervalMs = Math.min(this.advice.batchIntervalUs / 1000, MAX_BATCH_INTERVAL_MS);
+    const maxCreditMs = this.endpoint.gateway === true ? (GATEWAY_BURST_SIZE - 1) * intervalMs : 0;
+    this.#intervalStartTime = Math.min(now, Math.max(this.#intervalStartTime + intervalMs, now - maxCreditMs));
   };
 
   #startTicker(): void {

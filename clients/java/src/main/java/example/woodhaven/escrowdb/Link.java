@@ -38,6 +38,8 @@ final class Link extends ClientCall.Listener<ResultBatch> {
   private static final long MAX_PACE_MICROS = 20_000;
   /** A read waits up to this many paces for a write with which it can share a packet. */
   private static final int READ_PACE_FACTOR = 3;
+  /** The messages that a gateway may get without a pace after a pause, as in timing.GatewayBurstSize. */
+  private static final int GATEWAY_BURST_SIZE = 4;
   private static final int MAX_BATCH_COUNT = 1024;
   private static final int MAX_BATCH_SIZE = 1 << 20;
 
@@ -58,6 +60,8 @@ final class Link extends ClientCall.Listener<ResultBatch> {
   private Future<?> flushTimer;
   private long flushDueNanos;
   private long flushTimeNanos = System.nanoTime();
+  /** The unused part of a burst at flushTimeNanos, by which the next write may precede the pace. */
+  private long burstCreditNanos;
   private long nextTag;
   private int answeredProbeCount;
   private boolean isProbing;
@@ -144,7 +148,7 @@ final class Link extends ClientCall.Listener<ResultBatch> {
     }
     unsent.add(call);
     long paceMicros = (call.isWrite || !node.isGateway ? 1L : READ_PACE_FACTOR) * Integer.toUnsignedLong(advice.getBatchIntervalUs());
-    long dueNanos = flushTimeNanos + TimeUnit.MICROSECONDS.toNanos(Math.min(paceMicros, MAX_PACE_MICROS));
+    long dueNanos = flushTimeNanos + TimeUnit.MICROSECONDS.toNanos(Math.min(paceMicros, MAX_PACE_MICROS)) - (call.isWrite ? burstCreditNanos : 0);
     if (flushTimer == null || dueNanos - flushDueNanos < 0) {
       if (flushTimer != null) {
         flushTimer.cancel(false);
@@ -162,7 +166,11 @@ final class Link extends ClientCall.Listener<ResultBatch> {
   /** Sends a message per token, since a node of cluster version 5 may ignore an operation's own. gRPC writes them together. */
   private void flushOperations() {
     flushTimer = null;
-    flushTimeNanos = System.nanoTime();
+    long nowNanos = System.nanoTime();
+    long paceNanos = TimeUnit.MICROSECONDS.toNanos(Math.min(Integer.toUnsignedLong(advice.getBatchIntervalUs()), MAX_PACE_MICROS));
+    long maxCreditNanos = node.isGateway ? (GATEWAY_BURST_SIZE - 1) * paceNanos : 0;
+    burstCreditNanos = Math.max(0, Math.min(burstCreditNanos + (nowNanos - flushTimeNanos) - paceNanos, maxCreditNanos));
+    flushTimeNanos = nowNanos;
     Map<String, List<Call<?>>> callsByToken = new HashMap<>();
     for (Call<?> call : unsent) {
       if (!call.hasEnded()) {
