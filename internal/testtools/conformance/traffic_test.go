@@ -22,9 +22,10 @@ import (
 const (
 	// An odd number of instances makes each alternate between deposits and transfers. The Go SDK sends to the gateways only if they have
 	// many clients, so its first instances send to the leaders, and its last ones to the gateways.
-	instanceCount   = 25
-	paymentInterval = 10 * time.Millisecond
-	trafficBalance  = 1 << 40
+	// The other clients need few, since the faults reach every gateway. 25 that reconnect together saturate one event loop of Node.js.
+	thinInstanceCount, goInstanceCount = 5, 25
+	paymentInterval                    = 10 * time.Millisecond
+	trafficBalance                     = 1 << 40
 )
 
 // payment is a deposit to the payee or a transfer to it, with its index as its reference.
@@ -52,6 +53,10 @@ type traffic struct {
 
 func openTraffic(t *testing.T, c *testCluster, language string, d *driver) *traffic {
 	r := &traffic{driver: d, payer: "us." + language + "-payer", payee: "us." + language + "-payee"}
+	instanceCount := thinInstanceCount
+	if language == "go" {
+		instanceCount = goInstanceCount
+	}
 	for index := range instanceCount {
 		// With only the gateways in its file, a client must discover the other nodes.
 		command := Command{Endpoints: c.getApplicationEndpointsPath(), Region: "us", FailoverRegions: []string{"eu"}}
