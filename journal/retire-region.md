@@ -34,6 +34,10 @@ had not heard of the end answered stale reads of IDs that its successor had deci
 [an unrelated wrong answer](bugs/peer-lookup-misses-late-transaction-part.md). The last 160 ran with both fixes, and passed. A scripted run after a split found that the other half's holds, which stay in a
 shard's schedule until their deadlines, counted as open.
 
+Seed 23125 at `85bf2b2a` timed out on seven holds of repeated messages, which the operator cannot void. Their region had restarted without agreed time after a suspension of 11 minutes, so they were
+postponed by that much, as [documented](../docs/guarantees.md#clocks). The simulator's 30 s now start at the end of such a postponement. It is longer than necessary if other regions had already raised
+the timestamp from which the deadline was computed. Shortening it changes an apply rule, and was not tried.
+
 On a dev cluster of three regions with 10,000 accounts and 500 payments per second, the command took about 3 s for a region that had drained before.
 
 ## Left open

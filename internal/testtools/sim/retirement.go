@@ -11,6 +11,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/operator/admin"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
@@ -203,6 +204,26 @@ func (o *retirementOperator) requireNoRights() {
 	}
 }
 
+// getRemainingPostponement returns the time until the last expiry of the region's holds that are open only because holds.Clock has postponed
+// them. The operator cannot void those of repeatTraffic. A postponement is the lag of a clock, so it cannot exceed the length of the run.
+func (o *retirementOperator) getRemainingPostponement() (remaining time.Duration) {
+	for _, target := range o.s.regions[o.region].servers {
+		if target.process == nil {
+			continue
+		}
+		for _, state := range target.process.host.ListLedgers() {
+			now := state.GetExpiryTime()
+			state.Holds.OpenHolds.Ascend(func(hold postings.OpenHold) bool {
+				if deadline := state.Holds.Clock.GetDeadline(hold); hold.Deadline <= now && deadline > now {
+					remaining = max(remaining, time.Duration(deadline-now))
+				}
+				return true
+			})
+		}
+	}
+	return min(remaining, o.s.now)
+}
+
 // waitUntilFinished ends the retirement as the command does, and then switches the region's machines off. o may be nil.
 func (o *retirementOperator) waitUntilFinished() {
 	if o == nil || o.s.regions[o.region].nodes[0].isAbsent {
@@ -216,11 +237,18 @@ func (o *retirementOperator) waitUntilFinished() {
 	isFinished := func() bool {
 		return !o.isRunning && !slices.ContainsFunc(s.nodes, func(target *node) bool { return !isKnown(target) })
 	}
-	seenConditions := map[string]bool{}
+	seenConditions, hasAwaitedHolds := map[string]bool{}, false
 	for deadline := s.now + retirementTimeout; !isFinished(); s.runFor(statusPollInterval) {
 		// The time to move a mirror depends on the size of the archive.
 		if strings.Contains(o.unmetCondition, "mirror") && !seenConditions[o.unmetCondition] {
 			seenConditions[o.unmetCondition], deadline = true, s.now+retirementTimeout
+		}
+		if s.now > deadline && !hasAwaitedHolds {
+			hasAwaitedHolds = true
+			if remaining := o.getRemainingPostponement(); remaining > 0 {
+				s.counters["sim_retirement_postponements"]++
+				deadline = s.now + remaining + retirementTimeout
+			}
 		}
 		if s.now > deadline {
 			failRun("%v after the last fault, region %d is %s: %s", retirementTimeout, o.region, o.getState(), o.unmetCondition)

@@ -141,6 +141,34 @@ func TestOpenHoldDelaysARetirement(t *testing.T) {
 	f.requireBalance(regionUS, "sa.b", 25)
 }
 
+// Over slow links, a restarted region gets the timestamps of the others but no agreed time, so its hold expires late by the downtime.
+func TestRetirementWaitsForAPostponedHold(t *testing.T) {
+	const downtime, linkDelay = 50 * time.Second, 500 * time.Millisecond
+	f := startRetirementFixture(t)
+	addLinkDelay := func(delay time.Duration) {
+		for _, peer := range f.regions[:regionSA] {
+			for _, path := range f.listLinksBetween(f.regions[regionSA], peer) {
+				path.delay += delay
+			}
+		}
+	}
+	for _, target := range f.regions[regionSA].nodes {
+		target.cutPower()
+	}
+	addLinkDelay(linkDelay)
+	f.runFor(downtime)
+	for _, target := range f.regions[regionSA].nodes {
+		target.startProcess()
+	}
+	f.runFor(restartServiceTime + 5*time.Second)
+	f.confirmWrites(regionSA, `create_hold {account_id: "sa.a" id: "sa.hold" to: "sa.b" amount: 50 timeout {seconds: 5}}`)
+	addLinkDelay(-linkDelay)
+	healTime := f.now
+	f.retireRegion(regionSA, regionEU)
+	require.Greater(t, f.now-healTime, retirementTimeout)
+	f.confirmWrites(regionEU, `withdraw {account_id: "sa.a" id: "eu.1" amount: 1000 local_only: true}`)
+}
+
 func TestCommittedRetirementSettlesHoldsAndWaitsForAPartition(t *testing.T) {
 	f := startRetirementFixture(t)
 	f.confirmWrites(regionSA, `create_hold {account_id: "sa.a" id: "sa.hold" to: "sa.b" amount: 50}`)
