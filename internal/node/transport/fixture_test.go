@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"errors"
 	"log/slog"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -37,12 +39,20 @@ type fixture struct {
 	listeners map[config.NodeID]net.Listener
 }
 
+// listenOnLoopback skips a port that another process uses for UDP, since a node needs it for its probes.
 func listenOnLoopback(t testing.TB) net.Listener {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	return listener
+	for {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		socket, err := net.ListenPacket("udp", listener.Addr().String())
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			require.NoError(t, err)
+			require.NoError(t, socket.Close())
+			return listener
+		}
+	}
 }
 
 func newFixture(t testing.TB) *fixture {
