@@ -48,6 +48,10 @@ func (r *Replicator) needsNetChange(peer, origin int) bool {
 	if encoder := outgoing.netChange.encoder; encoder != nil && cursor.Offset >= encoder.RangeEnd.Offset {
 		outgoing.live, outgoing.netChange, outgoing.isFlowing = outgoing.netChange.tail, outgoingNetChange{}, true
 	}
+	if r.hasAvoidableOverlap(peer, origin) {
+		r.turn.Counters["nets_restarted"]++
+		outgoing.netChange = outgoingNetChange{}
+	}
 	if r.isSuspended(peer, origin) {
 		outgoing.isFlowing = false
 		return false
@@ -74,6 +78,17 @@ func (r *Replicator) needsNetChange(peer, origin int) bool {
 	}
 	outgoing.netChange, outgoing.isFlowing = outgoingNetChange{}, true
 	return false
+}
+
+// hasAvoidableOverlap reports whether the shard has been split, and the stream of peer has grown into the net change for it, which
+// could start at that stream's end instead. To subtract the overlap, peer may need an opening whose cut waits for this net change.
+func (r *Replicator) hasAvoidableOverlap(peer, origin int) bool {
+	encoder := r.outgoing[peer][origin].netChange.encoder
+	if encoder == nil || !r.ledger.Accounts.MayHaveForeignAccounts() {
+		return false
+	}
+	end := r.getPeerEnd(peer, origin).Offset
+	return end > encoder.RangeStart.Offset && new(r.ledger.History.GetSpan(origin, end)).GetEnd().Offset >= end
 }
 
 // isIdleBacklog reports whether the records from start to end are only markers, and fit in one window. A net change would
