@@ -219,12 +219,16 @@ func TestWriteIsRepeatedEarlyOnlyIfItsGatewayIsStalled(t *testing.T) {
 	r := startGatewayRegion(t, 2, &pb.ResultBatch{StreamCount: fleetStreamCount})
 	// Neither timeout can cause the repetition.
 	ledger := r.openClient(client.Options{SilenceTimeout: time.Hour, AttemptTimeout: time.Hour})
-	primary := r.waitForGatewayPair(ledger)
-	probeCount := primary.GetProbeCount()
-	go func() { _, _ = ledger.Deposit(t.Context(), "us.slow", 1) }()
-	waitUntil(t, func() bool { return primary.GetProbeCount() > probeCount || r.findStandby(primary).GetProbeCount() > 1 })
+	r.waitForGatewayPair(ledger)
+	countProbes := func() int64 { return r.gateways[0].GetProbeCount() + r.gateways[1].GetProbeCount() }
+	probeCount := countProbes()
+	// A late answer to an earlier probe ends the silence after a write, so one write need not cause a probe.
+	waitUntil(t, func() bool {
+		go func() { _, _ = ledger.Deposit(t.Context(), "us.slow", 1) }()
+		return countProbes() > probeCount
+	})
 
-	primary = r.findServingNode(ledger)
+	primary := r.findServingNode(ledger)
 	defer primary.Pause()()
 	require.Same(t, r.findStandby(primary), r.findServingNode(ledger))
 }
