@@ -211,6 +211,50 @@ The followers' freed time is unused, and no leader gained any. Not tried: moving
 
 **`bench`'s packet counts are unreliable here.** It takes the interface with the most packets since boot. After an idle period that is the tunnel's, which counts bursts and probes. [The current figures](../docs/performance.md#packets) are from the right interface.
 
+## The fleet, with routes
+
+Two more sets of 120 machines in the same layout, with 40,000,000 accounts. No run below had a violation; one run of 315 s for [the variants](gateway-routes.md#at-full-size) was ended before its check. The runs are in their order.
+
+| The noisy set: 31 generators of 2 cores, 40 s unless stated | `on_time_share` | The median gateway lost |
+| --- | --- | --- |
+| gRPC with [routes](gateway-routes.md); without | 0.901\*; 0.817\* | 6%; 6% |
+| SDK; gRPC | 0.769\*; 0.808\* | 7%; 8% |
+| With alternating variants: SDK for 160 s; gRPC for 200 s, beside an export and the feed's readers | 0.737\*; 0.864\* | 12%; 8% |
+
+| The quieter set: 21 generators of 4 cores, 30 s | `on_time_share` | The regions' local shares |
+| --- | --- | --- |
+| `567623c4`: gRPC; without routes | **0.939**; 0.869 | 0.888 to 0.975; 0.848 to 0.949 |
+| gRPC; SDK; JSON over HTTP/2 | **0.942**; 0.879; 0.915 | 0.878 to 0.988; 0.734 to 0.954; 0.901 to 0.945 |
+| gRPC without routes; with them | 0.844; 0.853\* | 0.744 to 0.953; 0.712 to 0.915 |
+| HTTP/1.1 with pools of 32 | 0.289\* | 0.150 to 0.528 |
+| `539f5745`, with [cheaper streams](sparse-streams.md): gRPC; SDK | **0.928**; 0.921 | 0.896 to 0.978; 0.893 to 0.978 |
+| HTTP/1.1 without routes; SDK, while a gateway is killed | 0.667\*; 0.936 | 0.566 to 0.816; 0.919 to 0.986 |
+
+The second gRPC run of the quieter set, in which all payments had a p99 of 434 ms, and a payment cost 374 µs in the processes:
+
+| Stage of a local payment | p50, ms | p99, ms | The cause of this share of the late ones |
+| --- | --- | --- | --- |
+| The client | 0.4 | 2 | 0% |
+| The network to the gateway and back | 3.7 | 22 | 37% |
+| The gateway's interval | 2.4 | 7 | 3% |
+| The network to the leader and back, with the waits until both read | 2.5 | 24 | 41% |
+| The wait for a round | 2.7 | 7 | 5% |
+| Replication and the sync | 2.5 | 11 | 11% |
+| All, against a limit of 6.4 | 15.3 | 55 | |
+
+| Percent of the core: median / 90th percentile / worst | 20 leaders | 40 followers | 60 gateways |
+| --- | --- | --- | --- |
+| Computing, in the process | 20 / 24 / 26 | 10 / 14 / 19 | 11 / 13 / 14 |
+| Its system calls | 7 / 9 / 9 | 5 / 7 / 9 | 4 / 5 / 6 |
+| Sending: the tunnel and the kernel's other work | 28 / 31 / 34 | 13 / 18 / 23 | 34 / 38 / 41 |
+| Waiting for the disk | 2 / 3 / 4 | 3 / 5 / 12 | 0 |
+| Taken by the host | 1 / 6 / 9 | 1 / 17 / 29 | 3 / 14 / 27 |
+| Idle | 37 / 48 / 54 | 61 / 72 / 78 | 46 / 52 / 59 |
+| Late local payments of its shard or its clients, % | 3.0 / 6.6 / 31 | | 3.0 / 10.8 / 29 |
+
+**The last still wait for machines that do not run.** The two busiest regions have the same load and layout, and had 0.988 and 0.965. Leaders and gateways are both within a few points of the hosts' quota, so each busy
+neighbour costs capacity that nothing replaces. The best region of any run had 0.988 of its local payments on time, and the target needs 0.992 in all five.
+
 ## One machine
 
 `74d0812` and `1b89a4d7` ran alternately on a 32-core machine with a busy host. That precedes the [fix of a lone batch's window](fair-admission.md).
