@@ -78,6 +78,8 @@ func TestConsoleExplainsPayments(t *testing.T) {
 		client.WithID("us.order"), client.WithReference("Order <b>17</b>")))
 	requireConfirmed(ledger.Refund(ctx, shop, payer, "us.order", 1250, client.WithID("us.return")))
 	requireConfirmed(ledger.Refund(ctx, courier, payer, "us.order", 500, client.WithID("us.delay")))
+	// Entries are in the order of their arrival, and a read waits for the refunds' credits from other shards.
+	requireConfirmed(ledger.GetAccount(ctx, payer))
 	requireConfirmed(ledger.CreateHold(ctx, payer, shop, 20000, time.Hour, client.WithID("us.stay")))
 	requireConfirmed(ledger.CaptureHold(ctx, payer, "us.stay", 5000, client.WithID("us.night"), client.WithKeepOpen()))
 	defer func() { requireConfirmed(ledger.VoidHold(ctx, payer, "us.stay")) }()

@@ -167,7 +167,7 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 }
 
 func TestBackfillCompletesBetweenReleases(t *testing.T) {
-	const workerCount, depositsPerWorker = 100, 10
+	const workerCount, depositsPerWorker, maxRoundCount = 100, 10, 4
 	currentPath, err := buildBinary()
 	require.NoError(t, err)
 	directory, cluster := newReleaseCluster(t)
@@ -181,33 +181,37 @@ func TestBackfillCompletesBetweenReleases(t *testing.T) {
 	cluster.requireSuccess(t, "cluster", "restart", "--region", "eu")
 	cluster.waitForConvergence(t)
 
-	// A backlog needs 512 KiB and an age of 3 s to be sent as a net change.
-	cluster.applyFault(t, "isolate eu")
-	backlogAge, metadata := time.After(5*time.Second), client.WithMetadata(map[string]string{"note": strings.Repeat("x", 1000)})
-	var workers errgroup.Group
-	for _, regionClient := range cluster.clients {
-		for range workerCount {
-			workers.Go(func() (err error) {
-				for index := 0; index < depositsPerWorker && err == nil; index++ {
-					_, err = regionClient.Deposit(t.Context(), "us.alice", 1, metadata)
-				}
-				return err
-			})
-		}
-	}
-	require.NoError(t, workers.Wait())
-	<-backlogAge
-	cluster.applyFault(t, "heal")
-
-	// Equal audits include equal histories.
-	cluster.requireBalances(t, map[string]int64{"us.alice": 2 * workerCount * depositsPerWorker})
-	for _, region := range []string{"us", "eu"} {
+	hasAppliedNetChange := func(region string) bool {
 		var logs []byte
 		for node := range 3 {
 			content, err := os.ReadFile(filepath.Join(cluster.directory, fmt.Sprintf("%s-%d.log", region, node+1)))
 			require.NoError(t, err)
 			logs = append(logs, content...)
 		}
-		require.Contains(t, string(logs), "net changes applied", region)
+		return strings.Contains(string(logs), "net changes applied")
+	}
+	// The records can arrive before a cut has applied the net change. Each partition must converge, and each release must apply one.
+	for round := int64(1); !hasAppliedNetChange("us") || !hasAppliedNetChange("eu"); round++ {
+		require.LessOrEqual(t, round, int64(maxRoundCount), "a region has applied no net change")
+		// A backlog needs 512 KiB and an age of 3 s to be sent as a net change.
+		cluster.applyFault(t, "isolate eu")
+		backlogAge, metadata := time.After(5*time.Second), client.WithMetadata(map[string]string{"note": strings.Repeat("x", 1000)})
+		var workers errgroup.Group
+		for _, regionClient := range cluster.clients {
+			for range workerCount {
+				workers.Go(func() (err error) {
+					for index := 0; index < depositsPerWorker && err == nil; index++ {
+						_, err = regionClient.Deposit(t.Context(), "us.alice", 1, metadata)
+					}
+					return err
+				})
+			}
+		}
+		require.NoError(t, workers.Wait())
+		<-backlogAge
+		cluster.applyFault(t, "heal")
+
+		// Equal audits include equal histories.
+		cluster.requireBalances(t, map[string]int64{"us.alice": round * 2 * workerCount * depositsPerWorker})
 	}
 }
