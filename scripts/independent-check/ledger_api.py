@@ -19,6 +19,7 @@ OPERATIONS_BY_ROUTE = {
     "deposits": "deposit", "withdrawals": "withdraw", "transfers": "transfer", "holds": "create_hold", "captures": "capture_hold",
     "voids": "void_hold", "refunds": "refund", "freezes": "freeze_account", "unfreezes": "unfreeze_account",
     "accounts": "create_account", "adjustments": "adjust_hold", "rights-regions": "set_rights_regions",
+    "transactions": "create_transaction", "closures": "close_account",
 }
 
 
@@ -62,6 +63,14 @@ def compute_effects(write: Json, writes: dict[str, Json]) -> dict[str, int]:
         case "transfers":
             credits = {payee["to"]: payee["amount"] for payee in body.get("payees", [body])}
             return {account: -sum(credits.values()), **credits}
+        case "transactions":
+            effects: dict[str, int] = defaultdict(int)
+            for leg in write["response"]["transaction"]["legs"]:
+                effects[leg["from"]] -= int(leg["amount"])
+                effects[leg["to"]] += int(leg["amount"])
+            return effects
+        case "captures" if "payees" in body:
+            return compute_effects(write | {"kind": "transfers"}, writes)
         case "captures":
             return {account: -body["amount"], writes[write["parts"][3]]["body"]["to"]: body["amount"]}
         case "refunds":

@@ -2,6 +2,7 @@
 import asyncio
 import contextlib
 import json
+import os
 import random
 import shutil
 import socket
@@ -20,8 +21,8 @@ SETTLE_SECONDS = 5
 
 
 def iterate_free_ports() -> Iterator[int]:
-    """Yields ports below the ephemeral range, so that no outgoing connection takes that of a stopped node."""
-    for port in range(random.randrange(10_000, 30_000), 32_768):
+    """Yields ports from $FIRST_PORT, or else below the ephemeral range, so that no outgoing connection takes that of a stopped node."""
+    for port in range(int(os.environ.get("FIRST_PORT", random.randrange(10_000, 30_000))), 32_768):
         with socket.socket() as probe:
             try:
                 probe.bind(("127.0.0.1", port))
@@ -31,6 +32,15 @@ def iterate_free_ports() -> Iterator[int]:
 
 
 ports = iterate_free_ports()
+
+
+@contextlib.contextmanager
+def log_fault(record_directory: Path, *words: str) -> Iterator[None]:
+    print(time.strftime("%X"), *words, flush=True)
+    with open(record_directory / "faults.log", "a", buffering=1) as log:
+        print(time.time(), *words, file=log)
+        yield
+        print(time.time(), "done", file=log)
 
 
 class Links:
@@ -108,13 +118,8 @@ class Deployment(contextlib.AbstractContextManager):
     def run_command(self, *arguments: str | Path, check: bool = True) -> str:
         return subprocess.run([self.binary, *arguments, "--endpoints", self.endpoints_path], check=check, stdout=subprocess.PIPE, text=True, timeout=180).stdout
 
-    @contextlib.contextmanager
-    def log_fault(self, *words: str) -> Iterator[None]:
-        print(time.strftime("%X"), *words, flush=True)
-        with open(self.record_directory / "faults.log", "a", buffering=1) as log:
-            print(time.time(), *words, file=log)
-            yield
-            print(time.time(), "done", file=log)
+    def log_fault(self, *words: str) -> contextlib.AbstractContextManager[None]:
+        return log_fault(self.record_directory, *words)
 
     def start_process(self, node: str, subcommand: str) -> None:
         with open(self.directory / f"{node}.log", "a") as log:

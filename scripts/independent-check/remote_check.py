@@ -20,6 +20,8 @@ from rules import check_counts, require, violation_counts
 DEADLINE_SECONDS = 2.4
 # A deposit may fail for this long after one node of its region has stopped.
 FAILOVER_SECONDS = 3
+# A resumed node first works through the requests that queued during its pause.
+RESUME_SECONDS = 0.2
 # Matches the IDs of a replay's advances, and of all repayments. No report lists them. The rule durability requires that they cancel out.
 LEDGER_ADVANCE_PATTERN = r"[^.]+\.restore-(advance|repayment)-\d+"
 # These rules apply only to certain answers. A record without such answers would satisfy them vacuously.
@@ -35,11 +37,14 @@ measurements: dict[str, object] = {}
 def check_answers(history: History) -> None:
     for call in history.calls:
         expected = {"write": [200, 402], "repeat": [200, 402], "conflict": [409], "setup": [200, 404]}.get(call["label"], [200])
+        expected = [*call.get("expected_statuses", expected)]
         follows_restore = any(restore.start < call["end"] for restore in history.restores)
         if follows_restore and (call["label"] == "live_feed" or call.get("token_write_id") in history.replayable_ids):
             expected.append(400)
         if call["status"] not in RETRYABLE_STATUSES:
             require("conflict" if call["label"] == "conflict" else "valid_answer", call["status"] in expected, call)
+        if overlaps(call, history.pauses, call["node"], margin_seconds=RESUME_SECONDS):
+            continue
         if call["status"] == 0:
             require("running_node_answers", overlaps(call | {"start": call["idle_since"]}, history.outages, call["node"], call["region"]), call)
         else:

@@ -42,6 +42,16 @@ def load_repairs(directory: Path) -> list[Json]:
     return [repair for path in directory.glob("report-*.json") for region in json.loads(path.read_text())["regions"] for repair in region["repairs"] or []]
 
 
+def get_write_account(call: Json) -> str:
+    """Returns the account under which the outcome of call is stored."""
+    match call["path"]:
+        case "accounts":
+            return call["body"]["id"]
+        case "transactions":
+            return call["body"]["legs"][0]["from"]
+    return call["path"].split("/")[1]
+
+
 def overlaps(call: Json, intervals: Iterable[Interval], *targets: str, margin_seconds: float = 0) -> bool:
     """Returns whether call overlaps an interval of one of targets, or of any target if there are none."""
     return any(start < call["end"] and call["start"] < end + margin_seconds and (not targets or target in targets) for start, end, target in intervals)
@@ -88,13 +98,14 @@ class History:
             if answers := [call for call in attempts if call["status"] in (200, 402)]:
                 parts = attempts[0]["path"].split("/")
                 self.writes[write_id] = dict(min(answers, key=lambda call: call["end"]), start=attempts[0]["start"], id=write_id, kind=parts[-1],
-                                             parts=parts, account=parts[1] if parts[1:] else write_id, owner=write_id.split(".")[0])
+                                             parts=parts, account=get_write_account(attempts[0]), owner=write_id.split(".")[0])
         self.confirmed = [write for write in self.writes.values() if write["status"] == 200]
         self.postings = collect_postings(self.confirmed)
 
         self.partitions = self.find_intervals("isolate", "heal")
         self.outages = [outage._replace(end=outage.end + STARTUP_SECONDS) for action in ("kill", "destroy") for outage in self.find_intervals(action, "start")]
         self.region_outages = [outage for outage in self.outages if outage.target in self.regions]
+        self.pauses = self.find_intervals("pause", "resume")
         self.restores = self.find_intervals("destroy", "open")
         self.disconnections = sorted(self.partitions + self.region_outages + self.restores)
         # A restore may lose the writes of these periods until their replay, which dates them anew.

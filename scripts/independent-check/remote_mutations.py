@@ -152,25 +152,30 @@ def run_checks(history: History, checks: Sequence[Callable[[History], None]]) ->
             check(history)
 
 
-def main() -> None:
-    history = load_history(Path(sys.argv[1]))
+def find_missed_rules(history: History, checks: Sequence[Callable[[Any], None]], mutations: list[Mutation]) -> set[str]:
+    """Returns the rules that history exercises, and that have no mutation or miss one. history may be of a subclass with the same constructor."""
     rules_by_check = {}
-    for check in remote_check.CHECKS:
+    for check in checks:
         run_checks(history, [check])
         # That rule depends on the counts of all others.
         rules_by_check[check] = {*check_counts, "rule_exercised"}
-    run_checks(history, remote_check.CHECKS)
+    run_checks(history, checks)
     exercised_rules, baseline_counts, mutated_rules, missed_rules = set(check_counts), violation_counts.copy(), set(), set()
-    for mutation in (mutation for mutation in list_mutations(history) if mutation.calls):
+    for mutation in (mutation for mutation in mutations if mutation.calls):
         rules, keys = set(mutation.rules.split()), mutation.field.split(".") if mutation.field else []
         replacements = {id(call): replace_field(call, keys, mutation.value) for call in mutation.calls}
-        run_checks(History([replacements.get(id(call), call) for call in history.calls], history.faults, history.repairs),
+        run_checks(type(history)([replacements.get(id(call), call) for call in history.calls], history.faults, history.repairs),
                    [check for check, check_rules in rules_by_check.items() if check_rules & rules])
         mutated_rules |= rules
         missed_rules |= rules & exercised_rules - set(violation_counts - baseline_counts)
     missed_rules |= exercised_rules - mutated_rules
     print(f"{len(exercised_rules) - len(missed_rules)} of {len(exercised_rules)} rules reported all of their mutations; missed: {sorted(missed_rules)}")
-    sys.exit(bool(missed_rules))
+    return missed_rules
+
+
+def main() -> None:
+    history = load_history(Path(sys.argv[1]))
+    sys.exit(bool(find_missed_rules(history, remote_check.CHECKS, list_mutations(history))))
 
 
 if __name__ == "__main__":

@@ -10,8 +10,8 @@ Usage: remote_record.py ENDPOINTS_FILE RECORD_DIRECTORY COMMAND
 
 Run all commands on one machine with a right clock, which reaches every node also during partitions. Whoever injects the faults
 appends `UNIX_TIME ACTION TARGET...` to RECORD_DIRECTORY/faults.log before each, and `UNIX_TIME done` after it. The actions are
-kill and start (nodes or regions), isolate and heal, skew_clock and reset_clock, stop_store and start_store, and destroy and open (regions).
-Copy the report.json of each restore to RECORD_DIRECTORY/report-NAME.json.
+kill and start (nodes or regions), pause and resume (nodes), isolate and heal, skew_clock and reset_clock, stop_store and start_store,
+and destroy and open (regions). Copy the report.json of each restore to RECORD_DIRECTORY/report-NAME.json.
 """
 import multiprocessing
 import random

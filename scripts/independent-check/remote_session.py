@@ -44,12 +44,16 @@ class Session:
     def __init__(self, endpoints_path: Path, directory: Path, name: str) -> None:
         self.endpoints = json.loads(endpoints_path.read_text())
         self.regions = sorted(self.endpoints["regions"])
-        self.tls_context = ssl.create_default_context(cadata=self.endpoints["ca_certificate"])
+        self.tls_context = ssl.create_default_context(cadata=self.endpoints.get("ca_certificate") or None)
         self.file = open(directory / f"calls-{name}.jsonl", "ab", buffering=0)  # noqa: SIM115 - it stays open until the process exits
         self.thread_state = threading.local()
 
     def list_nodes(self, region: str) -> list[Json]:
         return self.endpoints["regions"][region]["nodes"]
+
+    def create_connection(self, node: Json) -> http.client.HTTPConnection:
+        scheme, address = node["http"].split("://")
+        return http.client.HTTPSConnection(address, timeout=3, context=self.tls_context) if scheme == "https" else http.client.HTTPConnection(address, timeout=3)
 
     def send_request(self, region: str, path: str, body: Json | None = None, *, label: str, node: Json | None = None, token: str = "",
                      reduce_response: Callable[[Json], Json] | None = None, **annotations: Any) -> Json:
@@ -59,7 +63,7 @@ class Session:
         idle_connections = vars(self.thread_state)
         connection, idle_since = idle_connections.pop(node["name"], (None, 0))
         if time.time() - idle_since > MAX_IDLE_SECONDS:
-            connection = http.client.HTTPSConnection(node["http"].removeprefix("https://"), timeout=3, context=self.tls_context)
+            connection = self.create_connection(node)
             idle_since = time.time()
         call: Json = dict(annotations, label=label, region=region, node=node["name"], path=path, body=body, idle_since=idle_since,
                           start=time.time(), status=0, response={})
