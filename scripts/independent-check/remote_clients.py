@@ -171,7 +171,7 @@ class RegionClients:
         for node in self.session.list_nodes(self.region):
             self.session.send_request(self.region, "status", label="status", node=node, reduce_response=summarize_status)
 
-    def run_load(self, should_stop: Callable[[], bool]) -> None:
+    def run_load(self, should_stop: Callable[[], bool], *extra_clients: tuple[Callable[[], None], float]) -> None:
         has_failed = threading.Event()
 
         def repeat_step(step: Callable[[], None], pause_seconds: float) -> None:
@@ -186,7 +186,7 @@ class RegionClients:
         clients = [(self.pay_locally, 0.03), *[(self.pay_in_ring, 0.1)] * 3, *[(self.pay_by_card, 0.3)] * 2, *[(self.read_own_write, 0.08)] * 2,
                    (self.spend_credit, 0.1), (self.debit_around_freeze, 0.2), *[(self.capture_until_expiry, 0.5)] * 2, (self.capture_old_hold, 0.5),
                    (self.race_for_new_account, 3), (self.write_history, 0.08), *[(self.repeat_old_write, 0.1)] * 2, *[(self.read_snapshot, 0.15)] * 2,
-                   (self.read_books, 0.5), (self.follow_feed, 0.2), (self.read_statuses, 1)]
+                   (self.read_books, 0.5), (self.follow_feed, 0.2), (self.read_statuses, 1), *extra_clients]
         with ThreadPoolExecutor(len(clients)) as pool:
             list(pool.map(repeat_step, *zip(*clients)))
         if has_failed.is_set():
