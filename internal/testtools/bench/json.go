@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -51,13 +53,26 @@ var httpErrorCodes = map[int]codes.Code{
 // jsonConnection is a pool of HTTP/1.1 connections. It uses fasthttp, because net/http's two goroutines per connection saturate the generator while thousands
 // of calls wait. See journal/retry-storms.md.
 type jsonConnection struct {
-	client                *fasthttp.HostClient
+	client                http1Pool
 	apiURL, authorization string
-	// slots has one element per request of a bounded pool that has a connection. It is nil for an unbounded pool.
-	slots       chan struct{}
-	tasks       chan func()
-	closed      chan struct{}
-	workerCount atomic.Int64
+	tasks                 chan func()
+	closed                chan struct{}
+	workerCount           atomic.Int64
+}
+
+// http1Pool is a *boundedPool or an *unboundedPool.
+type http1Pool interface {
+	// sendRequest returns when the request got its connection, or began to open it.
+	sendRequest(request *fasthttp.Request, response *fasthttp.Response, deadline time.Time) (sendTime time.Time, err error)
+	CloseIdleConnections()
+}
+
+// unboundedPool opens a connection for each request that finds no idle one.
+type unboundedPool struct{ fasthttp.HostClient }
+
+func (p *unboundedPool) sendRequest(request *fasthttp.Request, response *fasthttp.Response, deadline time.Time) (time.Time, error) {
+	sendTime := time.Now()
+	return sendTime, p.DoDeadline(request, response, deadline)
 }
 
 type paymentBody struct {
@@ -85,17 +100,20 @@ func (o *ClientOptions) dialJSON(node client.NodeEndpoint, bearerToken string, t
 	if o.HTTPVersion == HTTP2 {
 		return newHTTP2Connection(address, tlsConfig, jsonCodec{strings.TrimSuffix(parsed.EscapedPath(), "/") + apiPath}, bearerToken), nil
 	}
-	pool := &fasthttp.HostClient{
+	var pool http1Pool = &unboundedPool{fasthttp.HostClient{
 		Addr: address, IsTLS: isTLS, TLSConfig: tlsConfig,
 		MaxConns: maxConnectionsPerNode, MaxIdleConnDuration: idleConnectionTimeout, ConnPoolStrategy: fasthttp.LIFO,
 		MaxResponseBodySize: maxResponseSize, MaxIdemponentCallAttempts: 1, DialTimeout: new(pacedDialer).dialNode,
-	}
-	var slots chan struct{}
+	}}
 	if o.PoolSize > 0 {
-		slots = make(chan struct{}, o.PoolSize)
+		if isTLS {
+			tlsConfig = cmp.Or(tlsConfig, new(tls.Config)).Clone()
+			tlsConfig.ServerName = cmp.Or(tlsConfig.ServerName, parsed.Hostname())
+		}
+		pool = &boundedPool{address: address, tlsConfig: tlsConfig, maxSize: o.PoolSize}
 	}
 	return &jsonConnection{
-		client: pool, slots: slots, tasks: make(chan func()), closed: make(chan struct{}),
+		client: pool, tasks: make(chan func()), closed: make(chan struct{}),
 		apiURL: strings.TrimSuffix(node.HTTP, "/") + apiPath, authorization: "Bearer " + bearerToken,
 	}, nil
 }
@@ -116,6 +134,9 @@ func (d *pacedDialer) dialNode(address string, timeout time.Duration) (net.Conn,
 
 func (c *jsonConnection) closeConnection() {
 	close(c.closed)
+	if pool, isBounded := c.client.(*boundedPool); isBounded {
+		pool.stopReuse()
+	}
 	c.client.CloseIdleConnections()
 }
 
@@ -188,7 +209,7 @@ func (c *jsonConnection) fetchRoutes(clientID uint64) (*pb.GatewayRoutes, error)
 	var response fasthttp.Response
 	request.SetRequestURI(c.apiURL + formatRoutesPath(clientID))
 	request.Header.Set("Authorization", c.authorization)
-	if err := c.client.DoTimeout(&request, &response, attemptTimeout+responseGrace); err != nil {
+	if _, err := c.client.sendRequest(&request, &response, time.Now().Add(attemptTimeout+responseGrace)); err != nil {
 		return nil, err
 	}
 	return parseJSONRoutes(response.Body())
@@ -223,16 +244,6 @@ func (c *jsonConnection) runTasks(first func()) {
 }
 
 func (c *jsonConnection) executeOperation(startTime time.Time, operation *pb.Operation, consistencyToken string) *pb.Result {
-	deadline := startTime.Add(attemptTimeout + responseGrace)
-	if c.slots != nil {
-		select {
-		case c.slots <- struct{}{}:
-			defer func() { <-c.slots }()
-		case <-time.After(time.Until(deadline)):
-			return unsentResult
-		}
-	}
-	sendDelay := time.Since(startTime)
 	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(request)
 	defer fasthttp.ReleaseResponse(response)
@@ -250,19 +261,20 @@ func (c *jsonConnection) executeOperation(startTime time.Time, operation *pb.Ope
 	if consistencyToken != "" {
 		request.Header.Set("Consistency-Token", consistencyToken)
 	}
-	switch err := c.client.DoDeadline(request, response, deadline); {
+	sendTime, err := c.client.sendRequest(request, response, startTime.Add(attemptTimeout+responseGrace))
+	switch {
 	case errors.Is(err, fasthttp.ErrNoFreeConns) || errors.Is(err, syscall.EMFILE):
 		return unsentResult
 	case errors.Is(err, fasthttp.ErrBodyTooLarge) || errors.As(err, new(*fasthttp.ErrSmallBuffer)):
 		return newErrorResult(codes.Internal, err)
-	case errors.Is(err, fasthttp.ErrConnectionClosed) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE):
+	case errors.Is(err, fasthttp.ErrConnectionClosed) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE):
 		c.client.CloseIdleConnections() // fasthttp does not notice that a node has closed them, so each would fail one attempt.
 		return newErrorResult(codes.Unavailable, err)
 	case err != nil:
 		return newErrorResult(codes.Unavailable, err)
 	default:
 		result := parseJSONResponse(response.StatusCode(), response.Body(), request.Header.IsGet())
-		return addTiming(result, string(response.Header.Peek(servertiming.Header)), sendDelay)
+		return addTiming(result, string(response.Header.Peek(servertiming.Header)), sendTime.Sub(startTime))
 	}
 }
 

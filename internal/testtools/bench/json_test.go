@@ -86,8 +86,8 @@ func TestJSONAttemptDoesNotWaitForAConnectionAndIdleConnectionsClose(t *testing.
 	defer server.Close()
 	connection, err := new(ClientOptions).dialJSON(client.NodeEndpoint{HTTP: server.URL}, "token", nil)
 	require.NoError(t, err)
-	connection.(*jsonConnection).client.SetMaxConns(1)
-	connection.(*jsonConnection).client.MaxIdleConnDuration = 100 * time.Millisecond
+	connection.(*jsonConnection).client.(*unboundedPool).SetMaxConns(1)
+	connection.(*jsonConnection).client.(*unboundedPool).MaxIdleConnDuration = 100 * time.Millisecond
 
 	first := startRead(connection)
 	<-received

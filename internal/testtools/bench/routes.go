@@ -31,11 +31,18 @@ type routeFollower struct {
 
 // findGateway returns the gateway for operation, or nil.
 func (f *routeFollower) findGateway(operation *pb.Operation) *unaryNode {
-	routes := f.routes.Load()
-	if routes == nil || len(*routes) == 0 {
+	routes := f.getRoutes()
+	if len(routes) == 0 {
 		return nil
 	}
-	return (*routes)[ids.GetShard(getRoutingAccount(operation), len(*routes))]
+	return routes[ids.GetShard(getRoutingAccount(operation), len(routes))]
+}
+
+func (f *routeFollower) getRoutes() []*unaryNode {
+	if routes := f.routes.Load(); routes != nil {
+		return *routes
+	}
+	return nil
 }
 
 // getRoutingAccount returns the account whose shard executes operation.
@@ -54,8 +61,8 @@ func getRoutingAccount(operation *pb.Operation) string {
 func (f *routeFollower) followRoutes(ctx context.Context, fallbackNodes []*unaryNode, delay time.Duration) {
 	for sleepFor(ctx, delay) {
 		sources := fallbackNodes
-		if routes := f.routes.Load(); routes != nil && len(*routes) > 0 && delay != routesRetryDelay {
-			sources = *routes
+		if routes := f.getRoutes(); len(routes) > 0 && delay != routesRetryDelay {
+			sources = routes
 		}
 		delay = f.refreshRoutes(cmp.Or(sources[rand.IntN(len(sources))], fallbackNodes[0]))
 	}
@@ -67,7 +74,7 @@ func (f *routeFollower) refreshRoutes(source *unaryNode) time.Duration {
 	if err != nil {
 		return routesRetryDelay
 	}
-	previous, routes := *cmp.Or(f.routes.Load(), new([]*unaryNode)), make([]*unaryNode, len(answer.GetGateways()))
+	previous, routes := f.getRoutes(), make([]*unaryNode, len(answer.GetGateways()))
 	for shard, name := range answer.GetGateways() {
 		gateway := f.gateways[name]
 		if gateway != nil && !slices.Contains(previous, gateway) && !slices.Contains(routes, gateway) {

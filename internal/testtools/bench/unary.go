@@ -27,7 +27,7 @@ const nodeAvoidanceTime = time.Second
 type unaryClient struct {
 	clock clock
 	nodes []*unaryNode
-	// follower has no gateways with IgnoreRoutes, or in a region that has none.
+	// follower has no gateways unless followsRoutes, or in a region that has none.
 	follower routeFollower
 	// warmPoolSize is the number of concurrent probes per node.
 	warmPoolSize int
@@ -40,6 +40,8 @@ type unaryNode struct {
 	avoidUntil atomic.Int64
 	// isUnhealthy returns the result of the node's health check. It is nil with IgnoreHealth.
 	isUnhealthy func() bool
+	// pool is nil unless connection has a boundedPool.
+	pool *boundedPool
 }
 
 // unaryConnection calls one node through one Interface.
@@ -69,6 +71,11 @@ func selectSubset(clientIndex, nodeCount, subsetSize int) []int {
 	return slices.Concat(permutation, permutation)[clientIndex*subsetSize%nodeCount:][:subsetSize]
 }
 
+// followsRoutes is false for unbounded HTTP/1.1 pools, in which a change of a route makes each request wait for a handshake.
+func (r *run) followsRoutes() bool {
+	return !r.IgnoreRoutes && (r.Interface != InterfaceJSON || r.HTTPVersion == HTTP2 || r.PoolSize > 0)
+}
+
 func (r *run) newUnaryClient(region string, clientIndex int) (*unaryClient, error) {
 	tlsConfig, err := r.Endpoints.NewTLSConfig()
 	if err != nil {
@@ -83,7 +90,7 @@ func (r *run) newUnaryClient(region string, clientIndex int) (*unaryClient, erro
 	created := &unaryClient{clock: r.clock, warmPoolSize: r.computeWarmPoolSize(len(subset))}
 	created.follower.clientID, created.follower.gateways = rand.Uint64(), map[string]*unaryNode{}
 	for index := range nodes {
-		isInSubset, isRouted := slices.Contains(subset, index), nodes[index].Gateway && !r.IgnoreRoutes
+		isInSubset, isRouted := slices.Contains(subset, index), nodes[index].Gateway && r.followsRoutes()
 		if !isInSubset && !isRouted {
 			continue
 		}
@@ -93,6 +100,9 @@ func (r *run) newUnaryClient(region string, clientIndex int) (*unaryClient, erro
 			return nil, fmt.Errorf("node %s: %w", nodes[index].Name, err)
 		}
 		node := &unaryNode{connection: connection}
+		if pooled, isHTTP1 := connection.(*jsonConnection); isHTTP1 {
+			node.pool, _ = pooled.client.(*boundedPool)
+		}
 		if isRouted {
 			created.follower.gateways[nodes[index].Name] = node
 		}
@@ -128,6 +138,11 @@ func (c *unaryClient) openConnections(probe *pb.Operation) (err error) {
 	}
 	if len(c.follower.gateways) > 0 {
 		c.follower.refreshRoutes(c.chooseNode())
+	}
+	for _, node := range slices.Concat(c.nodes, c.follower.getRoutes()) {
+		if node != nil && node.pool != nil {
+			node.pool.fillPool(c.warmPoolSize)
+		}
 	}
 	return err
 }
@@ -165,12 +180,23 @@ func (c *unaryClient) chooseNode() (chosen *unaryNode) {
 	return chosen
 }
 
+// chooseNodeFor returns the gateway of operation's route, unless that is avoided, or only another node has an idle connection.
+func (c *unaryClient) chooseNodeFor(operation *pb.Operation) *unaryNode {
+	routed := c.follower.findGateway(operation)
+	if routed == nil || routed.avoidUntil.Load() > int64(c.clock.Now()) {
+		return c.chooseNode()
+	}
+	if routed.pool != nil && !routed.pool.checkIdleConnection() {
+		if other := c.chooseNode(); other.pool.checkIdleConnection() {
+			return other
+		}
+	}
+	return routed
+}
+
 func (c *unaryClient) sendOperations(operations []*pb.Operation, consistencyToken string, done func(int, *pb.Result)) {
 	for index, operation := range operations {
-		node := c.follower.findGateway(operation)
-		if node == nil || node.avoidUntil.Load() > int64(c.clock.Now()) {
-			node = c.chooseNode()
-		}
+		node := c.chooseNodeFor(operation)
 		node.inFlightCount.Add(1)
 		node.connection.startOperation(operation, cmp.Or(consistencyToken, operation.GetConsistencyToken()), func(result *pb.Result) {
 			if operation.GetGetAccount() == nil && checker.ParseResult(result) == checker.Unknown {
