@@ -44,22 +44,11 @@ type poolResult struct {
 	err        error
 }
 
-// checkIdleConnection reports whether a request would not wait. Otherwise the pool grows.
-func (p *boundedPool) checkIdleConnection() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.checkIdleConnectionLocked()
-}
-
-func (p *boundedPool) checkIdleConnectionLocked() bool {
+func (p *boundedPool) closeExpiredLocked() {
 	for len(p.idle) > 0 && time.Since(p.idle[0].releaseTime) > idleConnectionTimeout {
 		p.closeLocked(p.idle[0])
 		p.idle = p.idle[1:]
 	}
-	if len(p.idle) == 0 {
-		p.startDialLocked()
-	}
-	return len(p.idle) > 0
 }
 
 func (p *boundedPool) startDialLocked() {
@@ -102,7 +91,7 @@ func (p *boundedPool) finishDial(connection *pooledConnection, err error) {
 // acquireConnection waits until deadline at most. The caller must call releaseConnection.
 func (p *boundedPool) acquireConnection(deadline time.Time) (*pooledConnection, error) {
 	p.mutex.Lock()
-	if p.checkIdleConnectionLocked() {
+	if p.closeExpiredLocked(); len(p.idle) > 0 {
 		defer p.mutex.Unlock()
 		connection := p.idle[len(p.idle)-1]
 		p.idle = p.idle[:len(p.idle)-1]
@@ -110,6 +99,7 @@ func (p *boundedPool) acquireConnection(deadline time.Time) (*pooledConnection, 
 	}
 	waiter := make(chan poolResult, 1)
 	p.waiters = append(p.waiters, waiter)
+	p.startDialLocked()
 	p.mutex.Unlock()
 	defer time.AfterFunc(time.Until(deadline), func() { p.cancelWait(waiter) }).Stop()
 	result := <-waiter

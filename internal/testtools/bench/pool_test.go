@@ -97,20 +97,3 @@ func TestEmptyPoolReportsARefusedConnection(t *testing.T) {
 	_, err = pool.acquireConnection(time.Now().Add(time.Minute))
 	require.ErrorIs(t, err, syscall.ECONNREFUSED)
 }
-
-func TestRequestLeavesItsRouteOnlyForAnIdleConnection(t *testing.T) {
-	routedPool, _ := startPool(t, 1, allowHandshakes(1))
-	otherPool, _ := startPool(t, 1, allowHandshakes(1))
-	routed, other := &unaryNode{pool: routedPool}, &unaryNode{pool: otherPool}
-	member := &unaryClient{clock: clock{time.Now()}, nodes: []*unaryNode{other}}
-	member.follower.routes.Store(&[]*unaryNode{routed})
-	routedPool.fillPool(1)
-	otherPool.fillPool(1)
-	require.Same(t, routed, member.chooseNodeFor(accountRead))
-	for _, step := range []struct{ occupied, expected *unaryNode }{{routed, other}, {other, routed}} {
-		connection, err := step.occupied.pool.acquireConnection(time.Now().Add(time.Minute))
-		require.NoError(t, err)
-		defer step.occupied.pool.releaseConnection(connection, true)
-		require.Same(t, step.expected, member.chooseNodeFor(accountRead))
-	}
-}

@@ -180,23 +180,12 @@ func (c *unaryClient) chooseNode() (chosen *unaryNode) {
 	return chosen
 }
 
-// chooseNodeFor returns the gateway of operation's route, unless that is avoided, or only another node has an idle connection.
-func (c *unaryClient) chooseNodeFor(operation *pb.Operation) *unaryNode {
-	routed := c.follower.findGateway(operation)
-	if routed == nil || routed.avoidUntil.Load() > int64(c.clock.Now()) {
-		return c.chooseNode()
-	}
-	if routed.pool != nil && !routed.pool.checkIdleConnection() {
-		if other := c.chooseNode(); other.pool.checkIdleConnection() {
-			return other
-		}
-	}
-	return routed
-}
-
 func (c *unaryClient) sendOperations(operations []*pb.Operation, consistencyToken string, done func(int, *pb.Result)) {
 	for index, operation := range operations {
-		node := c.chooseNodeFor(operation)
+		node := c.follower.findGateway(operation)
+		if node == nil || node.avoidUntil.Load() > int64(c.clock.Now()) {
+			node = c.chooseNode()
+		}
 		node.inFlightCount.Add(1)
 		node.connection.startOperation(operation, cmp.Or(consistencyToken, operation.GetConsistencyToken()), func(result *pb.Result) {
 			if operation.GetGetAccount() == nil && checker.ParseResult(result) == checker.Unknown {
