@@ -104,5 +104,5 @@ In the simulator's model, transactions beside `peak` rose from 0.29 to 0.54 on t
 - **Followers are 27% busy.** Not built: routes that name them. The quiet ones had about a sixth of the busiest region's load to spare, but they are also the ones for which commits wait, and to which slow leaders hand over.
 - **Hosts take more the longer the machines run.** On both sets, the median gateway lost 4 to 6% at first and 11 to 12% after half an hour. Machines that lost 25% did so even when idle.
 - **Every other second is up to 10 points worse** on 165 machines, from the tunnel's probes.
-- **HTTP/1.1 collapsed with routes,** to 0.29 against 0.67 without, on gateways that it overloads either way. The likely cause is a pool of handshakes at each change of a route; `bench` also warms no pool for a routed gateway. That was not isolated.
+- **HTTP/1.1 collapsed with routes,** to 0.29 against 0.67 without, on gateways that it overloads either way. The cause was [a handshake for each waiting request](http1-pools.md).
 - A client behind a load balancer cannot follow routes, and is as before. Withdrawals stay for it.
