@@ -97,7 +97,7 @@ type Lifecycle struct {
 	// Generation counts the calls of ResumeDraining that have withdrawn a commit.
 	Generation uint32 `json:"generation,omitempty"`
 	// FinalTimestamp is, with RegionRetired, the own component of the region's final cut, which covers all its postings.
-	FinalTimestamp uint64 `json:"final_timestamp,omitempty"`
+	FinalTimestamp uint64 `json:"final_timestamp,string,omitempty"`
 }
 
 // Merge returns the later of two values: that with the higher Generation, then the higher rank, and then the higher Version.

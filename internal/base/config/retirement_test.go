@@ -1,6 +1,7 @@
 package config_test
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +43,18 @@ func TestCommitSupersedesAnAbortAndARestoreTheCommit(t *testing.T) {
 	committed.FinishRetirement(2, 100)
 	require.Equal(t, config.RegionRetired, aborted.Regions[2].Lifecycle.Merge(committed.Regions[2].Lifecycle).State)
 	require.Equal(t, config.RegionDraining, committed.Regions[2].Lifecycle.Merge(restored.Regions[2].Lifecycle).State)
+}
+
+// Tools such as jq 1.6 round every JSON number to a float64, and `cluster apply` rejects a changed lifecycle.
+func TestFinalTimestampSurvivesAnEditWithFloatNumbers(t *testing.T) {
+	cluster := newThreeRegions()
+	require.NoError(t, cluster.StartRetirement(2, 1))
+	cluster.FinishRetirement(2, 1799598707622540659)
+	var document any
+	require.NoError(t, json.Unmarshal(cluster.Regions[2].Encode(), &document))
+	content, err := json.Marshal(document)
+	require.NoError(t, err)
+	var edited config.Region
+	require.NoError(t, config.DecodeJSON(content, &edited))
+	require.Equal(t, cluster.Regions[2].Lifecycle, edited.Lifecycle)
 }
