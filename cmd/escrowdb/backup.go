@@ -13,8 +13,8 @@ func newBackupCommand() *cobra.Command {
 	var keys keyFlags
 	var verifiesAll bool
 	command := newAdminCommand(&cobra.Command{
-		Use:   "backup --region REGION ARCHIVE",
-		Short: "Copy a running region into the directory ARCHIVE, or bring that up to date",
+		Use:   "backup --region REGION BACKUP",
+		Short: "Copy a running region into the directory BACKUP, or bring that up to date",
 		Long: "Copies everything that a region has, including the other regions' postings, encrypts it with credentials/archive.key,\n" +
 			"and verifies what it has added. The token needs the admin scope.",
 		Args: requireArgumentCount(1),

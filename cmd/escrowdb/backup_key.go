@@ -28,7 +28,7 @@ func (f *keyFlags) registerDirectoryFlag(command *cobra.Command) {
 
 func (f *keyFlags) registerEncryptionFlags(command *cobra.Command) {
 	f.registerDirectoryFlag(command)
-	command.Flags().BoolVar(&f.isUnencrypted, "unencrypted", false, "do not encrypt ARCHIVE")
+	command.Flags().BoolVar(&f.isUnencrypted, "unencrypted", false, "do not encrypt BACKUP")
 }
 
 // setDefaultDirectory selects, unless the flag is set, the first credentials/ that exists beside one of paths, or else the last.

@@ -40,7 +40,7 @@ func newRestoreCommand() *cobra.Command {
 	var r restoreCommand
 	command := &cobra.Command{
 		Use:   "restore REGION... --accept-data-loss",
-		Short: "Rebuild regions that lost two or more disks of a group, from the other regions and from archives",
+		Short: "Rebuild regions that lost two or more disks of a group, from the other regions and from backups",
 		Long: `Fences the old disks of each REGION for good, and writes new data directories from the longest surviving copy of
 the history: in their object stores, in the other regions, in backups, and in disks read by "escrowdb salvage".
 Writes that are in none of them are lost. Stop the regions' nodes first: a healthy region is refused. A node that
@@ -64,7 +64,7 @@ On a dev cluster it also stops the nodes, salvages their disks, installs the new
 	flags.Lookup("timeout").Usage = "time limit of the whole command"
 	cobra.CheckErr(errors.Join(flags.MarkHidden("json"), flags.MarkHidden("region")))
 	flags.StringVar(&r.configPath, "config", "", "the newest cluster.json `file`; needed if every region is restored, or if no disk of the region survives")
-	flags.StringArrayVar(&r.sourcePaths, "from", nil, "`archive` from backup or salvage; may be repeated")
+	flags.StringArrayVar(&r.sourcePaths, "from", nil, "`directory` that backup or salvage has written; may be repeated")
 	flags.StringArrayVar(&r.recordPaths, "record", nil, "`file` for \"escrowdb replay\", which shows the writes of a salvaged disk that were never committed; may be repeated")
 	flags.StringVar(&r.OutputDirectory, "output", "", "new `directory` for the data directories, cluster.json and report.json")
 	flags.BoolVar(&r.runsOnNodes, "on-nodes", false, "rebuild on the regions' nodes, which run \"escrowdb restore-node\"")
@@ -90,7 +90,7 @@ func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []strin
 	case r.OutputDirectory == "" && !isDev:
 		return errors.New("--output is missing, expected a directory that does not exist")
 	case r.runsOnNodes && (isDev || len(r.sourcePaths) > 0):
-		return errors.New("--on-nodes excludes --data-dir and --from: pass --endpoints, and give each archive to one `escrowdb restore-node --from`")
+		return errors.New("--on-nodes excludes --data-dir and --from: pass --endpoints, and give each backup to one `escrowdb restore-node --from`")
 	case !r.runsOnNodes && len(r.skippedNames) > 0:
 		return errors.New("--skip-node needs --on-nodes")
 	case isDev:

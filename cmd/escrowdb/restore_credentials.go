@@ -101,7 +101,7 @@ func (r *restoreCommand) writeNewCredentials() error {
 		for _, token := range r.Cluster.Tokens {
 			names = append(names, token.Name)
 		}
-		r.Logger.Printf("The valid tokens are %q. Repeat any revocation that no other region, archive or --config had.", names)
+		r.Logger.Printf("The valid tokens are %q. Repeat any revocation that no other region, backup or --config had.", names)
 		return nil
 	}
 	if err := r.copyArchiveKey(); err != nil {

@@ -48,7 +48,7 @@ Run it as the node's user, with the node's credentials for the object store. It 
 	flags.StringVar(&r.ConfigPath, "config", "", "the node's cluster.json `file`")
 	flags.StringVar(&r.name, "name", "", "this node's name in the configuration")
 	flags.StringVar(&r.DataDirectory, "data-dir", "", "the node's data `directory`, which need not exist")
-	flags.StringArrayVar(&r.sourcePaths, "from", nil, "`archive` from backup or salvage, which this node serves to the others; may be repeated")
+	flags.StringArrayVar(&r.sourcePaths, "from", nil, "`directory` that backup or salvage has written, which this node serves to the others; may be repeated")
 	for _, name := range []string{"config", "name", "data-dir"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}

@@ -31,8 +31,8 @@ func newSalvageCommand() *cobra.Command {
 	var configPath, nodeName string
 	var s salvageCommand
 	command := &cobra.Command{
-		Use:     "salvage --config FILE DATA_DIRECTORY ARCHIVE",
-		Short:   "Copy the history on a stopped node's disk into the directory ARCHIVE, for restore",
+		Use:     "salvage --config FILE DATA_DIRECTORY BACKUP",
+		Short:   "Copy the history on a stopped node's disk into the directory BACKUP, for restore",
 		Example: "  escrowdb salvage --config /etc/escrowdb/cluster.json /var/lib/escrowdb/us-3 salvaged-us-3",
 		Args:    requireArgumentCount(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -64,7 +64,7 @@ func newSalvageCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().StringVar(&configPath, "config", "", "the node's own cluster.json `file`, whose revocations the archive keeps")
+	command.Flags().StringVar(&configPath, "config", "", "the node's own cluster.json `file`, whose revocations BACKUP keeps")
 	command.Flags().StringVar(&nodeName, "name", "", "the node's name; needed only if the disk has lost its write-ahead log")
 	command.Flags().BoolVar(&s.copiesAll, "full-history", false, "also copy the history that a restore point in the object store has")
 	s.keys.registerEncryptionFlags(command)

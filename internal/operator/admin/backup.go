@@ -189,7 +189,7 @@ func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region i
 				required = max(required, summary.Latest)
 			}
 			if pass == 0 && step == len(o.Cluster.Regions)-1 {
-				o.logger.Printf("[%d/%d] The archive has %d bytes", shard+1, len(archive.Shards), archive.GetSize())
+				o.logger.Printf("[%d/%d] The backup has %d bytes", shard+1, len(archive.Shards), archive.GetSize())
 			}
 			return err
 		})

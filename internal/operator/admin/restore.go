@@ -140,7 +140,7 @@ func (r *Restore) runBuilder(ctx context.Context, builder backup.Builder, stopTi
 		}
 		r.Logger.Printf("%d of %d shards start from a restore point", count, len(r.Regions)*r.Cluster.ShardCount)
 	}
-	r.Logger.Printf("Gathering the history from %d regions and %d archives", len(planner.PeerRegions), len(r.Sources)+r.remoteSourceCount)
+	r.Logger.Printf("Gathering the history from %d regions and %d backups or disks", len(planner.PeerRegions), len(r.Sources)+r.remoteSourceCount)
 	if _, err := planner.GatherStreams(); r.ReadObject != nil && errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%w; if the store has lost that object, --full-history restores without the stores and the writes that only they have", err)
 	} else if err != nil {
