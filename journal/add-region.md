@@ -7,7 +7,7 @@ down. No refusal or final statement may ignore a region that can already have po
 
 ## Design
 
-[The architecture](../docs/architecture.md#adding-a-region) has the protocol. Every condition of the command is a fact about committed state, so it keeps no state of its own.
+[The last section](#the-rules-in-full) has the protocol. Every condition of the command is a fact about committed state, so it keeps no state of its own.
 
 | Question | Options | Choice |
 | --- | --- | --- |
@@ -65,3 +65,13 @@ After a retirement, an added region rejected writes until its backfill had ended
 - It has not run on real machines. A node that reopens a large shard is away for as long as in a rolling restart.
 - The seed always comes from the first member, even if another is nearer.
 - No seed draws an addition together with a split or a retirement. Scripted runs and the fault suite have them in sequence.
+
+## The rules in full
+
+A region's **lifecycle** is part of the configuration, and each shard commits it to its log.
+
+1. **Preparing.** An account's row has a share per region, so every node reopens its replicas with wider rows.
+2. **Joining.** Each new shard requests a **seed** from the same shard of the first region: a header with a position in every stream, and then pages of accounts, each with the position at which it was
+   copied. The streams continue from the header, and a posting changes an account only if its page lacks it. The earlier history arrives as backfill. The others take nothing from its stream.
+3. **Member.** It counts for barriers, clocks, witnesses, mirrors and final statements, but has no shares and decides no write.
+4. **Open**, once it has applied a marker of every other region that depends on its own stream. So every refusal or final statement that ignored it precedes its first posting.

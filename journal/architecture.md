@@ -40,3 +40,8 @@ The first three were evaluated in the starting design, not built here.
 The first version sorted a cut's postings by timestamp, which was 6.7% of a node's CPU in `bulk`; the cache miss on each
 account row was 9.6%. A merge of the streams in their own order is also causal, because a posting depends on another
 origin only through an opening or a grant. Rows are now fetched 32 at a time. The two changes were not timed apart.
+
+## Limits of a cut
+
+A cut applies about 2 MiB per origin and shard at most, unless it adopts a net change.
+A region whose own cuts have stopped for 2 s, as when a shard has no quorum, stops staging and **suspends** its own streams. Both sides later catch up as after a partition.

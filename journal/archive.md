@@ -259,3 +259,11 @@ one, a payment or an opening took 134 bytes of the store on average.
 | The filter, on each replica | About 4.5 bytes per archived ID that is not time-ordered, and 0.6 per transfer. A merge needs as much again. |
 | Memory | 24 MiB of cache per node, and about 160 bytes per open hold of the region |
 | The store, per region | 157 bytes per transfer with the SDK's IDs and account IDs of 12 bytes |
+
+## Uploads, deletion and mirrors
+
+With an [archive](../docs/deployment.md#archive), the leader seals ranges of the logs as **segments**, which a follower uploads with an index and
+parity. The upload counts once another node has found it in the store. A replica deletes a segment only after another region has this region's records in it,
+after it has found the segment's mirror in another region's store, and right after it has found every object in its own. Until then it can rebuild a missing object from its logs.
+
+Every region has the streams, and the store of the next region keeps a **mirror** of a region's order of arrival and indexes. The leader sends it, or else a follower. While the next region or its store is down, the one after it takes the mirror.

@@ -174,3 +174,8 @@ A peer is **unreachable** in two cases:
   answer, as during an election, the limit is 5 s.
 - The peer's component of the cut has not advanced for 5 s, and in the last 15 s no link has
   healed, no net change has been arriving, and this shard has kept its leader.
+
+## The rules in full
+
+A debit above the local share waits at the leader, which **borrows** from the regions that hold rights. If regions compete, the oldest
+debit gets them, but for up to 1 s a steady stream of local credits goes to the debits that can still be on time, and for another second to the small ones among them. On an overdrawn account, a region whose own credits cover its debit borrows only idle rights.

@@ -6,7 +6,7 @@ Only a region may reduce its own share, and a cut-off region must be able to clo
 
 ## Decision
 
-A closure is a posting that names the successor. Each region's leader then [forwards](../docs/architecture.md#a-closure) that region's share.
+A closure is a posting that names the successor. Each region's leader then [forwards](#the-rules-in-full) that region's share.
 
 - **A forwarding transfer is an ordinary debit and credit.** Cuts, net changes, statements, the feed's consumers and the repairs of a restore needed no change. Its name, which no client can use, is all that marks it,
   and survives in either half. It counts as no payment, since a summarized period would otherwise wait forever for a replay that no client has.
@@ -69,3 +69,9 @@ the closure and the freezes under which its own region forwarded. 48 seeds under
 - The first replay only forwarded after all writes. A lost freeze of the closed account then kept money that the successor had already spent.
 - A closure at first passed the write window, which counts a write only from its proposal. A batch would have passed it as a whole during the lookups, so closures now share the limit of transactions.
 - The checker at first gave a retired region's forwarding transfers to its successor, and then judged them by the order of that region's feed. Three of 20 seeds with a retirement failed for that.
+
+## The rules in full
+
+A [closure](../docs/closures.md) is a posting that names a successor, and the latest one of an account holds. Every replica keeps the set of closed accounts that have a local share and no freeze. The leader
+takes 128 of them at a time, asks the successor's shard for its key and its own closure, and proposes a **forwarding transfer** of whatever share no transaction has reserved.
+It follows the successors only while their closures are earlier, and forwards nothing if they lead back to the account. Closures share the decider's limit of 128.

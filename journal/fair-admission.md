@@ -121,3 +121,19 @@ From 4,000 on, the queue exceeds 500 ms and rejects, after which the test's clie
 
 On real processes of three regions, which shared four cores of a loaded machine, 60,000 transactions took 7.6, 8.7 and 8.7 s before, and 8.0, 8.5 and 10.3 s after, in alternation. The slowest transfer of another client
 took 409, 745 and 1,205 ms before, and 230, 228 and 209 ms after.
+
+## The rules in full
+
+**Overload.** Every queue is bounded, and each connection is a **client** with an equal share, so a batch delays only itself.
+
+1. A leader keeps at most a **window** of writes proposed. The rest wait in one queue per client, from whichever node or gateway they came, and are served in turn.
+   A client without a backlog does not wait, unless four windows are proposed. If such clients fill the window, the queues still get a write for each of theirs, up to one per client and commit.
+   While light clients write beside a batch, the window adds about 3 ms to a commit. Otherwise it adds up to 60 ms, and stalls do not shrink it. A client is light if it has under a quarter
+   of the outstanding writes of the largest one, and under 512. A client whose oldest write has waited 500 ms is rejected with a retry delay.
+2. The event loop also takes its clients' requests in turn.
+3. A node lowers its limit on requests in flight while four in five local writes take over 200 ms outside those queues. At the limit, it rejects the clients that have an equal part of it.
+   JSON requests and unary calls cost as many packets to reject as to execute, so they first queue for up to three quarters of their timeout. One that the queue
+   cannot serve in time is rejected on arrival, before its token is checked.
+4. TLS handshakes get the time that requests leave, and all that clients make a node hold has a [limit](../docs/api.md#limits) ([journal](connection-overload.md)).
+
+Up to 512 freezes in flight bypass the limit, and at most 4,096 uncommitted ones are admitted. Neither they nor reads that wait can take all slots from other writes.

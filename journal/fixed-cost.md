@@ -134,3 +134,14 @@ saturated, with rounds of about 6 ms. These are the busiest nodes without a part
   announcing only changes saves little.
 - Authenticated datagrams would halve both, to about 100 for an idle follower. They need a fallback where UDP is blocked, and would save a leader at peak under 3% of its packets. They were not built.
 - A longer tick when idle would save about 1% of a core, and nothing at peak. The measure of lateness and the budgets of background work count in ticks.
+
+## The rules in full
+
+**Batching.** Messages and syncs cost far more than the payments in them. A shard therefore proposes about one Raft entry per millisecond
+at most, or one per 3 to 6 ms on one core, with everything that has arrived. All groups of a node share one write-ahead log, and
+everything for one peer goes in one envelope.
+
+**One-core machines.** Packets are a leader's main cost there. It tells SDK clients [how often to send](client-pace.md), and its other messages to a follower wait for the next Raft message.
+From 68% of its core, it is increasingly **saturated**, and saves packets on what no local payment waits for. At 78%, it answers the hub after 15 ms, sends to each other region every 90 ms,
+lets a default read from another node wait up to 40 ms for a write, and lengthens its rounds to 7 ms. A saturated leader also sends a round at once only to its faster follower.
+The other gets up to 20 ms of rounds together, or at once if a commit is late.

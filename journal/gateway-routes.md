@@ -106,3 +106,31 @@ In the simulator's model, transactions beside `peak` rose from 0.29 to 0.54 on t
 - **Every other second is up to 10 points worse** on 165 machines, from the tunnel's probes.
 - **HTTP/1.1 collapsed with routes,** to 0.29 against 0.67 without, on gateways that it overloads either way. The cause was [a handshake for each waiting request](http1-pools.md).
 - A client behind a load balancer cannot follow routes, and is as before. Withdrawals stay for it.
+
+## The rules of the client libraries
+
+- A client keeps `Execute` streams to the gateways of its [routes](../docs/api.md#gateway-routes), which avoid slow machines, and sends each operation to its account's.
+  Calls that start together share a message, and messages keep the node's `batch_interval_us`, toward a gateway with bursts of four. On a gateway, reads wait for a write's message: in Java and TypeScript until 3 such intervals or 20 ms after the last one, and in Go [up to 40 ms](../docs/sdk.md#gateways).
+  It refreshes its routes only while it has calls.
+- It keeps at least two streams that work, and for that ranks the other gateways at random, and then the other nodes.
+  With a single address, as of a [load balancer](../docs/deployment.md#load-balancers), both go to that.
+- Another stream gets the calls of one that connects, ends, is silent or reports `not_serving`.
+  A gateway sends nothing unasked, so one that is not serving is probed until it serves again.
+- It calls `GetStatus` at its start, after failures, and when `settings_digest` changes.
+
+The Go SDK also has these:
+
+| The client moves | When |
+| --- | --- |
+| To the gateways | At its start, if they have about 16 other clients. Later, if a leader is over 40% busy and gets less than an eighth of its clients' operations from this one, unless this one sends over 3,000 operations a second. |
+| To the leaders | If it sends over 6,000 operations a second, or no gateway works |
+
+It sends an operation to the gateway that its [routes](../docs/api.md#gateway-routes) name, and keeps streams to at least two. Any gateway serves any request.
+
+| It uses another gateway | When |
+| --- | --- |
+| For new operations | The named one is connecting, drains or fails |
+| And repeats the operations, with the same IDs | About 80 ms after a write, the gateway has answered neither that nor a probe. This happens at most once a second, and only if the other is under 85% busy. A slow read, or a payment that waits for another region, is never repeated for that. |
+
+A busy node asks its clients for up to 20 ms between their messages, unless they set `BatchInterval`. Toward a gateway that is a mean, with bursts of four, so a write on a sparse stream does not wait.
+While calls overlap, a default account read waits up to 40 ms to share its message to a busy gateway, and its result up to 20 ms. With `DisableLeaderRouting`, the client always uses the gateways in its endpoints file.

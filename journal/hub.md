@@ -151,3 +151,16 @@ One run each, of seed 1, unless a cell says otherwise.
 - **Reads through gateways take 49 to 63 ms,** because the model's leaders are then 70 to 80% busy, and slow their rounds and pulses to keep payments on time.
 - **A borrow takes its round trip plus 180 ms.** It needs a cut in each region, which are 50 ms apart, about six pulses, and up to 30 ms of spacing for its request. Cuts every 20 ms with a spacing of 10 ms gained 24 ms in five regions, for 90 more messages per leader.
 - **One hub is 62 to 74% busy at 32 shards.** A second level would need acknowledgements between hubs, and was not built.
+
+## The rules in full
+
+A region's leaders exchange credits, barrier rounds, reports and cuts through one node, the **hub**. So a leader has one packet each way per interval, whatever the shard count.
+
+1. The hub sends each leader a **pulse**, with all that the others have sent it.
+2. The leader processes that in its next Raft round, and sends one **answer**, with a part for each other leader.
+3. The next pulse leaves when all answers have arrived, and at least 0.75 ms per shard after the last, or 8 ms on one core. It waits for a silent leader only once. Without an answer there is no pulse.
+
+The hub stores nothing, and only the destination acknowledges a credit. So any node can be a hub, and a region may have several at once. Each leader takes the coordinator's leader,
+or the next node if that one is slow, leads a shard, or has not acknowledged an answer within 40 ms, on one core with up to 10 shards. It then repeats what was in flight.
+
+No payment waits for the hub: a credit that a confirmation waits for goes directly, as does its acknowledgement. All these messages go directly in a region of three nodes.

@@ -40,3 +40,8 @@ The p99 is that of the first detection. In the simulator, from 3 s after the sta
 With both links of `ap` at 4 Mbit/s, nothing can relay. The lag was 13 s after 20 s, and growing. In two runs of 30 s it cycled, with peaks of 4 to 5.2 s, and one of 7.5 s.
 **That case still delays other links.** `us` and `eu` get their net changes at different times, and each one's cuts depend on its own. So 62 of 881 and 142 of 864 borrows between those two timed out, and 377 of 868 in a run with a stall of 7 s
 that was not explained. None did before, when both lagged equally. The history stays incomplete for as long as the link is too narrow.
+
+## The rules in full
+
+A receiver whose stream is 0.7 s behind, and falling further behind, takes it from a relay for one to eight minutes, and logs a warning. If no relay has the records, it lets the link drain and
+takes a net change every few seconds. Balances then lag by several seconds, and the history waits for spare bandwidth (journal).

@@ -9,7 +9,7 @@ saturated by packets. [The lean leader](lean-leader.md) took packets off the lea
 ## Decision
 
 A transfer is confirmed when its debit commits, and a reader that races with its credit waits instead.
-[The architecture](../docs/architecture.md#the-credit-barrier) lists the six rules. Every guarantee stays, and so does the checker.
+[The last section](#the-rules-in-full) lists the six rules. Every guarantee stays, and so does the checker.
 The path that waits for the credit is commit `97cd27b`, and still runs until a cluster has version 4.
 
 A round alone is not linearizable. Transfer A to an account is confirmed after the round has read A's source, a client then debits the
@@ -177,3 +177,18 @@ only a credit now forces a watch.
 Leader notices, status polls and the barrier's calls were suspected, and the notices were staggered to no effect. An idle machine without
 EscrowDB showed the cause: the network's tunnel probes all peers every 2 s, which takes about 105 ms of each machine's core within the same 400 ms.
 On a network of 66 machines the pattern is gone.
+
+## The rules in full
+
+A transfer is confirmed before its credit arrives, so readers wait for credits in flight. In a **round**, a leader asks every other shard of its
+region for the committed end of its credit stream, and waits until it has applied those offsets. A read of one account waits only until those credits have arrived, unless one is for
+that account. Concurrent requests share a round. By its end, the state may have a later debit without an earlier credit, so these rules apply:
+
+1. A read answers after its round with the state at its arrival, if no credit has reached the account meanwhile.
+2. Otherwise it **watches** the account. Every round lists the watched accounts, and a source shard confirms a transfer to one of them only
+   after the credit has committed.
+3. Once a round that lists the account has passed, the live state has every confirmed transfer.
+4. A refusal for lack of funds or rights is decided and committed while its account is watched.
+5. A source commits the listed accounts before it answers the round, and its next leader starts from them. Without such a list,
+   a new leader treats every account as watched until it gets a round.
+6. A lookup of a payment waits for its credits.

@@ -94,3 +94,9 @@ The index adds 36 to 51 bytes per hold, of 152 to 168 in all (a million holds wi
 
 Two runs of one build differ more than the builds do, and the three regions of a run agree within 0.01 meanwhile. That points to what they share, the disk or the generator's core. The archive is not the
 only cause, since the target is missed without it too. Several regions with a core per node are still unmeasured.
+
+## The rules in full
+
+A region keeps its open holds in memory, in the order of their deadlines and with all that an expiry posts. So an expiry reads neither a file nor the archive.
+Expiry is paced, so an index by account lets a debit or a read expire that account's overdue holds first. A barrier's answer says whether its region has overdue holds.
+If the account has a held amount there, the debit asks for their expiry, and passes a new barrier before it can be refused.

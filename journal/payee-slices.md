@@ -104,3 +104,14 @@ A leader was 51% busy and a follower 39%, with 2,600 and 1,950 packets/s. The la
 A holder timed out 40,000 and 23,000 times, so the slow followers, which no payment waited for before, are now on the path of a third of the transfers. The hot payer, whose payees all go through one delegate, had 0.46 and 0.85.
 
 **Unexplained:** both runs were worst in their first half, although the second began with the first's caches. `bench` had read a million balances just before it. Not measured: a restart, a restore, and 50 clients.
+
+## The rules in full
+
+A payee table that would exceed its memory keeps one **slice** of the account hashes: a half, a quarter, and so on down to a 32nd. Consecutive nodes keep different slices. A sixteenth of that
+memory caches the payees that the node has looked up.
+
+1. The leader sends the IDs that it lacks to its faster follower, its **delegate**, with the next Raft message.
+2. The delegate asks one **holder** per slice, which is a node that leads no group. After 8 ms it asks another holder, and after a miss a follower of the payee's shard.
+3. It answers in one message, or in two if a holder is late, and the transfer joins the next Raft round. A payee that is still missing, or unanswered for 100 ms, is looked up at its shard's leader. Only that can say that it does not exist.
+
+So a miss costs a transfer one round, and a leader gets one more packet per round, whatever the number of shards and misses. Every answer raises the receiver's clock past the payee's opening.

@@ -57,3 +57,16 @@ or for 42 further debits (4.8%). That test has the default tuning. On one core, 
   With 1.2% of the payments borrowing, that now decides the p99. Only a grant that is spent before its cut would be faster, and every cut would then have to include the grants of its debits.
 - A hot payer that runs dry gains almost nothing: with `dry-payer` for 7 s, the median refusal went from 571 to 566 ms, and the p99 of all payments from 898 to 812.
   The likely cause is that the regions keep spending and lending its last funds, so its checks fail.
+
+## The rules in full
+
+A refusal for lack of funds or an unknown account must allow for the other regions' postings in flight. So the shard first passes a **barrier**:
+
+1. It asks each peer for the timestamp of its newest posting, and waits for a cut that covers the answers. It needs no cut if every peer also reports that the account has no newer posting.
+2. The shares may by then include a later debit without an earlier credit. So the shard adds back the debits that may have followed the barrier's start, and repeats the barrier unless the funds were too small even so.
+3. If that fails, it asks the peers by how much they can have raised the balance at one instant. They leave out each credit that a waiting debit has spent at once.
+
+A peer is **unreachable** if for 1.5 s none of its nodes has answered, either this region or a third one that this region reaches. The leader's own
+pauses do not count. A debit that the reachable rights do not cover is then refused with `rights_unavailable`, once a heal before its arrival is ruled out. That takes 0.5 s
+if UDP probes from this region and the reachable ones stay unanswered, and otherwise 1.5 s. If a peer answers, but has had no leader or
+no cut for 5 s, the debit gets a retryable error.

@@ -40,3 +40,20 @@ take deposits once it has a majority. No rule can tell the two apart. Waiting fo
 would stop the second case for the whole partition. It would not close the first either: no remote witness knows of what followed a snapshot that was
 taken during the partition, and a cluster of one region has none. All three copies of the synced writes are gone in that case, so it is the loss
 of a region. The guarantees state it as an assumption, and name `salvage` and `restore` for volume snapshots.
+
+## The rules in full
+
+| A node's witnesses | Their confirmation |
+| --- | --- |
+| Its Raft peers. A spare counts as a peer of one group. | Both together suffice for their group. While a replica moves, all but one of the enlarged group do. A peer's Raft messages are ignored until it has answered. |
+| Three more nodes of its region, and its **counterpart**, one assigned node, in each of two other regions | One that is outside a group suffices for that group. |
+| The counterparts of its peers | It never counts, since their count may be old. They only report a rollback. |
+
+If the disk is empty, beyond repair or rolled back, the node quarantines its files. It waits until its groups have leaders, rejoins under new Raft IDs, and votes once it has caught up.
+
+All disks of a region may have been rolled back together, as from volume snapshots, and would then vouch for each other. So one rollback makes the others suspect:
+
+1. The rolled-back node sends its region a notice, with the counts of the remote witness that detected it. An `exposed-by-*` file keeps that state across the quarantine.
+2. Every node that no other region has answered since its start leaves Raft. If two replicas of one group were rolled back, every node does.
+3. Such a node returns once another region has answered it. Unless it has the same remote witness, it also waits until a group that does has had a leader. If no remote witness was involved, it waits for the rolled-back node's groups instead.
+4. All return when the rolled-back node rejoins, which needs a running node that another region has answered.

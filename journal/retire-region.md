@@ -7,7 +7,7 @@ destroyed region at any step.
 
 ## Design
 
-[The architecture](../docs/architecture.md#retiring-a-region) has the protocol. Every condition of the command is a fact about committed state that stays true, so it keeps no state, and a stale status is harmless.
+[The last section](#the-rules-in-full) has the protocol. Every condition of the command is a fact about committed state that stays true, so it keeps no state, and a stale status is harmless.
 
 | Question | Options | Choice |
 | --- | --- | --- |
@@ -46,3 +46,15 @@ On a dev cluster of three regions with 10,000 accounts and 500 payments per seco
 - A region that is lost for good must be restored on temporary hosts before it can be retired.
 - The simulator has run 700 seeds, not the 10,000 that were asked for.
 - The pace of the drain is a constant, and has not been measured on one-core machines.
+
+## The rules in full
+
+The command takes a step only once all shards of all regions have committed the last.
+
+1. **Draining.** Its shards create no holds, and grant their shares to the accounts' homes in paced passes. The rights policy of every region treats it as its successor.
+2. **Stopping.** No other shard raises its shares, and one of its own decides no write once it has no open hold. A last pass, at a cut that covers every earlier grant, finds no share.
+3. **Sealed.** Its coordinator commits a final cut, and its replicas answer no request.
+4. **Retired**, once every other shard has applied that cut and stores its records. It no longer counts for barriers, clocks, witnesses, mirrors or final statements.
+
+The successor posts the retired region's IDs in its own stream, under **inherited names** that include the prefix. A lookup of such a name searches the streams of the retired region and
+of all successors, so each ID is still decided once.

@@ -8,7 +8,7 @@ The target for such a read is 8 ms at the median and 30 ms at p99, with 4 shards
 
 ## Design
 
-[The architecture](../docs/architecture.md#session-reads) has the rules, and [token format 2](token-format-2.md) the positions. The choices were:
+[The last section](#the-rules-in-full) has the rules, and [token format 2](token-format-2.md) the positions. The choices were:
 
 **How a replica knows that it has a credit.** Each shard stores the timestamp of the last credit from each source. The token names only credits that exist, so one arrives. A cut would do, but takes 50 to 150 ms and needs
 every shard. Two credits of one payment have the same timestamp, and a batch or a 256-byte probe could end between them, so the sender now keeps them together. I found that by reading, not by a test.
@@ -90,3 +90,17 @@ region, passed tokens to each other, kept only the token of a retry or a lookup,
 | A region is restored with a loss | Each token with the lost write got `token_lost` in both regions, also after a merge, and its replacement worked. |
 
 A token that is cut off exactly at the end of an element, or before its field `a`, is still valid, and covers less.
+
+## The rules in full
+
+A [session read](../docs/consistency.md#session-reads) is answered from one replica's applied state. Its token names **positions**: a source shard, a payee shard and a timestamp. The replica waits for those that concern its shard:
+
+| Position | Reached when |
+| --- | --- |
+| A write of this shard | The shard's clock has its timestamp |
+| A credit from another shard | The last credit from that shard, or the cut, has its timestamp. A batch never divides the credits of one payment. |
+| An earlier read | The shard has as many arrivals |
+| Another region, or no shard | The cut covers it |
+
+A replica answers only while it is **fresh**: it has all that was committed 1 s ago. Raft messages echo the receiver's own monotonic time, which proves that without a round and without comparing clocks.
+The router sends the read to the leader, in its usual batch, and a gateway gets the reply with those of the next commit. The router tries the followers if the leader is unknown, not fresh, or silent for 40 to 60 ms.

@@ -62,3 +62,13 @@ Each `Watch` stream used to wake every 250 ms. With 2,000 of them, an otherwise 
 
 - **Nothing here ran on machines with steal time.** That path has only seeded tests, in which a host takes time only from a busy machine.
 - A client with three gateways can find all three withdrawn: at most 4 in 680 subsets of 17. `bench` then still sends, but a stock gRPC channel fails its calls.
+
+## The rules in full
+
+| Rule | Value |
+| --- | --- |
+| Slow | For about 3 s, it has kept losing at least 10% of its time to steal time or stalls, and over twice as much as the region's median gateway. |
+| How many | At most a quarter of the gateways that have clients, the slowest first. So a region needs four, and at least three remain. |
+| Load | The others must need at most 80% of their CPU time afterwards. Above 90%, withdrawals end. |
+| Duration | 30 s. That doubles, up to 8 minutes, whenever the gateway is slow again within 2 minutes. |
+| Failures | The coordinator's leader decides. A withdrawal that it does not renew ends within 2 s. |

@@ -149,3 +149,10 @@ a frozen virtual machine's packets wait outside it. So the metrics spread the re
 16.9 ms. The client measured 0.71 and 19.4 ms, with its connections.
 
 `status` names a node from a late share of 10%, since the shards with a pair below that were mostly on time. It is no alarm, since those page.
+
+## The rules in full
+
+Each node measures its **lateness**, the share of the last 6 s in which its timers or syncs were overdue, and adds it to the messages that it
+sends anyway. It is **slow** if it stalls repeatedly while its process is not running. A slow leader hands over within about 2 s to a follower with less than half
+its lateness, even one that leads another group. It takes no group back for at least 30 s, nor while it is slow. A leader that is late through its own load, or as
+late as the region's other busy leaders, stays. A group with two slow replicas [moves one to a spare](../docs/membership.md#slow-nodes).

@@ -7,7 +7,7 @@ survive a crash, a partition or a lost disk at any step, and must leave every ba
 
 ## Design
 
-[The architecture](../docs/architecture.md#splitting-the-shards) has the protocol. All shards are halved at once, and both halves continue the parent's logs, keys and archive, so no stored byte is rewritten.
+[The last section](#the-rules-in-full) has the protocol. All shards are halved at once, and both halves continue the parent's logs, keys and archive, so no stored byte is rewritten.
 
 | Question | Options | Choice |
 | --- | --- | --- |
@@ -82,3 +82,18 @@ The run does not say whether the slowest answers were refusals. Afterwards, 324,
 - A relay does not forward an inherited period that it has only as a net change. The receiver waits for the backfill.
 - The replicas of a child are not compared with the parent's by fingerprint until they have split.
 - A backup directory from before a split restores, but cannot be extended.
+
+## The rules in full
+
+A split halves the range of hashes of every shard. The lower half keeps the shard's number and group. The upper half, its **child**, gets that number plus the old count. Both continue the
+parent's logs, account keys and archive, and treat the other's accounts as **foreign**: those keep their keys, and count for nothing. In the background, each replica reduces them to **stubs** of 16 bytes.
+
+1. Each region places the children. Their replicas are **attached**: they are learners of the parent's group.
+2. The configuration commits the new count. Each region then goes on alone.
+3. Once two replicas of every child have caught up, the coordinator commits a cut that **pauses** the writes of every shard. When all credits have arrived, it commits the split. Otherwise
+   its next cut ends the pause after about 0.5 s.
+4. A node that learns the new count ends the terms of its leaders. Messages state their sender's count, and those of another count are ignored, also between regions.
+5. Each parent commits a **detach**, at which the attached replicas start the child's group. The parent commits nothing more until that has a leader.
+
+Both halves receive what other regions had posted before their own split, and each counts the postings of its own accounts. A restore rebuilds them like any two shards, from
+their own streams or an ancestor's.

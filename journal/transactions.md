@@ -7,7 +7,7 @@ Payers are on different shards, and each shard alone may reduce its accounts' sh
 
 ## Decision
 
-A two-phase commit within one region, whose outcome is stored as [ordinary transfers](../docs/architecture.md#a-transaction).
+A two-phase commit within one region, whose outcome is stored as [ordinary transfers](#the-rules-in-full).
 
 - **Each payer's part is a debit posting with ordinary credits.** Statements, the feed, refunds, audits, net changes and session tokens needed almost no change, and a consumer of the feed needs none.
 - **The first payer's shard issues every record**, with one timestamp. Only its closed timestamp holds a cut back until they have all arrived. A credit that another payer's shard forwarded could miss the cut.
@@ -89,3 +89,16 @@ of half of them is constant unless a snapshot splits a transaction. 24 seeds und
 - A freeze at first [did not wait](bugs/freeze-misses-reserved-transaction.md) for a transaction that had already reserved the account's money.
 - Each payer of a chain of remainders that falls short waits for its own barrier, one after the other. A long chain may need a retry.
 - The audit's `payment_count` counts a transaction once for each payer that it has debited.
+
+## The rules in full
+
+A [transaction](../docs/transactions.md) is a two-phase commit within one region. Each payer's legs are its **part**, and the leader of the first payer's shard is the **decider**.
+
+1. The decider asks each payer's shard for a **reservation** of its part. That is checked, borrows and is refused like a debit, but posts nothing, so no read and no other region sees it.
+2. With all reservations, or one refusal, the decider commits the decision in its own shard, and answers the client.
+3. That entry posts the first part. It sends the other parts and all credits as it would a transfer's credits, with one timestamp, so every cut has all or none. A part removes its reservation, and cannot fail.
+
+A write that needs reserved money waits. The decider stores nothing before its decision, so a shard asks it about a reservation that is older than 300 ms, and releases one that
+it no longer knows. A transaction that has had no answer for 400 to 800 ms releases its reservations until it gets one, which ends any deadlock.
+A freeze or closure is **unsettled** on a shard while its account has an earlier reservation. The shard's markers say so, and its region does not count as having applied it.
+A decider starts 128 transactions at a time, not counting those older than 100 ms, and queues the others by client.

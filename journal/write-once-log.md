@@ -39,3 +39,8 @@ Three replicas with three shards in `bulk` for 20 s, in two pairs of simultaneou
 | CPU time per payment, µs | 8.7, 9.3 | 8.6, 9.2 |
 
 The rate of five regions on one disk, which this should raise, was not measured.
+
+## A damaged last frame
+
+A frame of the write-ahead log overwrites only **filler**, or older frames whose sectors each have their own checksum. So a torn write, which leaves such a sector intact, differs from a damaged last frame, which may have been acknowledged. After the latter, each replica stays out of Raft until
+all other members have reported their terms and last entries. It then supports only a candidate with at least those entries, until it has them itself.

@@ -9,7 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// A region is added in four changes of the configuration (docs/architecture.md, "Adding a region"): AppendRegion makes it RegionPreparing,
+// A region is added in four changes of the configuration (journal/add-region.md): AppendRegion makes it RegionPreparing,
 // and SetRegionState then RegionJoining, RegionMember and RegionOpen. RegionMember is the commit.
 //
 // Only the last region can be uncommitted. The others store nothing of it, so the next addition replaces an aborted one.

@@ -7,7 +7,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// A region retires in four changes of its Lifecycle (docs/architecture.md, "Retiring a region"):
+// A region retires in four changes of its Lifecycle (journal/retire-region.md):
 //
 //  1. StartRetirement makes it RegionDraining, which AbortRetirement undoes.
 //  2. RegionStopping is the commit. Only a restore undoes it, by ResumeDraining.

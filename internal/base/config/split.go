@@ -10,7 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// A split doubles the shards in three changes of the configuration (docs/architecture.md, "Splitting the shards"):
+// A split doubles the shards in three changes of the configuration (journal/split.md):
 //
 //  1. PlaceChildGroups, in each region, adds the groups of the children. RemoveChildGroups undoes that.
 //  2. CommitSplit raises Cluster.ShardCount. That cannot be undone, and each region then splits without any other.

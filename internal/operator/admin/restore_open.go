@@ -18,7 +18,7 @@ var ErrUnreplayed = errors.New("summarized payments remain unreplayed")
 var ErrNotReplayed = errors.New("the lost writes have not been replayed")
 
 // UnreplayedRisk is the consequence of opening a region despite ErrUnreplayed.
-const UnreplayedRisk = "Until they are replayed, their shards accept only payments whose IDs are provably new (see \"Summarized periods\" in docs/backup.md), " +
+const UnreplayedRisk = "Until they are replayed, their shards accept only payments whose IDs are provably new (see \"Summarized periods\" in docs/restore-reference.md), " +
 	"and the holds that they may have captured stay released"
 
 // OpenRegions lets the named regions accept writes after a restore. It opens none after ErrNotReplayed, unless acceptsLoss is set, or after
