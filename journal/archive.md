@@ -267,3 +267,13 @@ parity. The upload counts once another node has found it in the store. A replica
 after it has found the segment's mirror in another region's store, and right after it has found every object in its own. Until then it can rebuild a missing object from its logs.
 
 Every region has the streams, and the store of the next region keeps a **mirror** of a region's order of arrival and indexes. The leader sends it, or else a follower. While the next region or its store is down, the one after it takes the mirror.
+
+## Sizes on disk and in the store
+
+Without a mirror, these are the sizes after the [recovery runs](../docs/performance.md#recovery), in which half of the IDs are UUIDs.
+
+| Accounts, payments, `--local-history` | A replica without its write-ahead log | Of that, the filter | A region's segments | Its restore points |
+| --- | --- | --- | --- | --- |
+| 1 million, 1 million, 64 MiB | 103 MiB | 3 MiB | 270 MiB | 70 MiB |
+| 1 million, 13.8 million, 64 MiB | 116 MiB | 23 MiB | 2,570 MiB | 111 MiB |
+| 10 million, 6 million, 256 MiB | 563 MiB | 25 MiB | 1,920 MiB | 542 MiB |

@@ -69,3 +69,11 @@ One limit of 256 MiB covers unfinished bodies, unread responses and a charge per
 multiply to far more than a machine has, or be too small for one batching client. A stream's window fell from 4 to 1 MiB, so that a few hundred stalled streams fit; a larger message extends it.
 
 The connections of both listeners leave 2,048 descriptors, or half of the limit. With a limit of 1,024 and 1,124 idle connections per node, no deposit fails now.
+
+## The limits in full
+
+| Item | Limit |
+| --- | --- |
+| Connections | 16,384 per listener. Both together leave 2,048 of the process's file descriptors free, or half of them. At a limit, a new connection replaces the oldest that has sent no valid token and is over 1 s old, or else one that has been idle for 5 s. |
+| New TLS connections | Per second and core, 500 on an idle node and 125 on a busy one. The newest goes first. Keep connections open, and bound HTTP/1.1 pools. |
+| Unfinished requests and unread responses | 256 MiB per node, where an open request counts 4 KiB and a stream 28 KiB. Above that, the node closes the connections that hold the most, first those without a valid token. |

@@ -62,3 +62,9 @@ busiest of three nodes, in MiB, during an import of 300,000 accounts. The limit 
 | 512 MiB | 200, in 4.5 s | 201, in 4.1 s |
 
 With 80%, the first case took 146 MiB and 33 s, since the collector ran constantly.
+
+## The Go SDK's timeouts
+
+The [retries](../docs/clients.md#retries) end at the context's deadline, if it has one. A read also leaves a node that is not ready while another is. The transfer of a large response is neither silence nor part of an attempt's 2 s.
+Behind a [load balancer](../docs/deployment.md#load-balancers), it opens a second connection after those 200 ms, and changes to that if it answers first. A unary read that an HTTP/2 proxy
+sends to a silent node is repeated after 3 s, and an audit waits for its deadline. A new connection has 3 s after the lookup of its name.

@@ -156,3 +156,10 @@ Each node measures its **lateness**, the share of the last 6 s in which its time
 sends anyway. It is **slow** if it stalls repeatedly while its process is not running. A slow leader hands over within about 2 s to a follower with less than half
 its lateness, even one that leads another group. It takes no group back for at least 30 s, nor while it is slow. A leader that is late through its own load, or as
 late as the region's other busy leaders, stays. A group with two slow replicas [moves one to a spare](../docs/membership.md#slow-nodes).
+
+## When a replica moves
+
+- The move starts about 10 s after the slowdown, and 12 s later for each GiB of the shard. Each move in the last minutes doubles the first 6 s.
+- The spare must hold no shard, and be in a zone that the other two replicas do not use. A gateway is never one. The slow node then becomes a spare.
+- The copy is cancelled if the node recovers first, or the spare becomes slow.
+- Nothing moves while a replica of the group is down, or while over two thirds of the other shards' nodes are slow too.
