@@ -66,3 +66,14 @@ A late payment's cause is the stage that exceeds its own median by the most. The
 
 The first run, with 200 gRPC clients at 2,500 payments/s and five nodes on two cores, blamed `network` for 58% of the late payments and `forward` for 42%, on loopback. That is right, and easy to misread:
 a node that waits for the CPU has not yet read its socket, and no stamp of its own can see that. The table of machines beside it tells the two apart.
+
+## The clients of `bench`
+
+A gRPC or JSON client sends each request when it arrives, with its headers and body in one write. It follows its [routes](../docs/api.md#gateway-routes), and never hedges.
+
+With `--ignore-routes`, in a region without gateways, and while a route's gateway fails, it acts like a load balancer. It has `--nodes-per-client` (3) of the region's gateways or, if the endpoints file lists none,
+of all its nodes, and the clients cover those evenly. It chooses the one with the fewest of its own requests in flight. After a write without an outcome, it avoids that node for 1 s.
+It uses a node that fails its [health check](../docs/deployment.md#slow-gateways) only if it has no other. A gRPC client has a `Watch` stream on each connection, and a generator's JSON clients share one request
+for `/readyz` per node and second. `--ignore-health` turns both off.
+
+Clients connect just before the load. An HTTP/1.1 pool then has a connection for each payment that it expects in 200 ms. With `--cold-start`, a client connects at its first request.
