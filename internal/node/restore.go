@@ -7,21 +7,13 @@ import (
 	"runtime"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/credentials"
 )
 
 // UsePeerPort calls serve with a TLS listener on the peer port of a stopped node, which keeps the node from running meanwhile. Like Run, it
 // configures the garbage collector.
 func UsePeerPort(ctx context.Context, options Options, serve func(id config.NodeID, listener net.Listener) error) error {
-	id, err := findNode(options.Cluster, options.Name)
+	id, identity, err := loadIdentity(options)
 	if err != nil {
-		return err
-	}
-	identity, err := credentials.Load(options.CredentialsDirectory, options.Cluster, id)
-	if err != nil {
-		return err
-	}
-	if err := checkArchiveKey(options.Cluster, id, options.CredentialsDirectory); err != nil {
 		return err
 	}
 	listeners, err := openListeners([]string{options.Cluster.GetNode(id).PeerAddress})
