@@ -79,8 +79,8 @@ func (b *browser) countElements(selector string) int {
 	return runInBrowser(b, chromedp.Evaluate[int](fmt.Sprintf("document.querySelectorAll(%q).length", selector)))
 }
 
-// These match a cluster and a region without a fault. On a saturated host, the console rightly reports slow nodes instead.
-// TestConsoleNamesASlowNode requires the exact texts.
+// These match a cluster and a region without a fault. On a saturated host, the console rightly reports slow nodes instead, which
+// hide no other state. TestConsoleNamesASlowNode requires the exact texts.
 const healthyPattern, readyPattern = "^(Healthy|Slow node)$", "^(Ready|Slow node)$"
 
 // waitForText waits until the text of a visible element matches pattern.

@@ -53,8 +53,8 @@ function renderHealth(report) {
   else if (alarms.length > 0) setHealth('Alarm', 'bad');
   else if (peers.some((peer) => peer.link === 'unreachable')) setHealth('Partitioned', 'warning');
   else if (readyCount < report.nodes.length || failedWitnesses.length > 0 || peers.some((peer) => peer.link !== 'direct')) setHealth('Degraded', 'warning');
-  else if (slowNodes.length > 0) setHealth('Slow node', 'warning');
   else if (regions.some((region) => describeLag(report, region))) setHealth('Lagging', 'warning');
+  else if (slowNodes.length > 0) setHealth('Slow node', 'warning');
   else setHealth('Healthy', 'good');
   getElement('summary').textContent = describeReadiness(report.nodes);
   const unreadyNodes = report.nodes.filter((node) => node.report && !node.report.status.ready).map((node) => node.name);
