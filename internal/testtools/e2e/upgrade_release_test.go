@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
@@ -167,7 +168,7 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 }
 
 func TestBackfillCompletesBetweenReleases(t *testing.T) {
-	const workerCount, depositsPerWorker, maxRoundCount = 100, 10, 4
+	const workerCount, depositsPerWorker = 100, 10
 	currentPath, err := buildBinary()
 	require.NoError(t, err)
 	directory, cluster := newReleaseCluster(t)
@@ -181,37 +182,41 @@ func TestBackfillCompletesBetweenReleases(t *testing.T) {
 	cluster.requireSuccess(t, "cluster", "restart", "--region", "eu")
 	cluster.waitForConvergence(t)
 
-	hasAppliedNetChange := func(region string) bool {
+	// Records that a leader sends before it notices the partition wait in its sockets, and would overtake the net change.
+	cluster.applyFault(t, "isolate eu")
+	for region, regionClient := range cluster.clients {
+		waitUntil(t, region+" has noticed the partition", func() bool {
+			return !slices.ContainsFunc(regionClient.GetStatus(t.Context()), func(node client.NodeReport) bool {
+				return node.Status == nil || slices.ContainsFunc(node.Status.Peers, func(peer *pb.PeerRegionStatus) bool { return peer.Link != "unreachable" })
+			})
+		})
+	}
+	// A backlog needs 512 KiB and an age of 3 s to be sent as a net change.
+	backlogAge, metadata := time.After(5*time.Second), client.WithMetadata(map[string]string{"note": strings.Repeat("x", 1000)})
+	var workers errgroup.Group
+	for _, regionClient := range cluster.clients {
+		for range workerCount {
+			workers.Go(func() (err error) {
+				for index := 0; index < depositsPerWorker && err == nil; index++ {
+					_, err = regionClient.Deposit(t.Context(), "us.alice", 1, metadata)
+				}
+				return err
+			})
+		}
+	}
+	require.NoError(t, workers.Wait())
+	<-backlogAge
+	cluster.applyFault(t, "heal")
+
+	// Equal audits include equal histories.
+	cluster.requireBalances(t, map[string]int64{"us.alice": 2 * workerCount * depositsPerWorker})
+	for _, region := range []string{"us", "eu"} {
 		var logs []byte
 		for node := range 3 {
 			content, err := os.ReadFile(filepath.Join(cluster.directory, fmt.Sprintf("%s-%d.log", region, node+1)))
 			require.NoError(t, err)
 			logs = append(logs, content...)
 		}
-		return strings.Contains(string(logs), "net changes applied")
-	}
-	// The records can arrive before a cut has applied the net change. Each partition must converge, and each release must apply one.
-	for round := int64(1); !hasAppliedNetChange("us") || !hasAppliedNetChange("eu"); round++ {
-		require.LessOrEqual(t, round, int64(maxRoundCount), "a region has applied no net change")
-		// A backlog needs 512 KiB and an age of 3 s to be sent as a net change.
-		cluster.applyFault(t, "isolate eu")
-		backlogAge, metadata := time.After(5*time.Second), client.WithMetadata(map[string]string{"note": strings.Repeat("x", 1000)})
-		var workers errgroup.Group
-		for _, regionClient := range cluster.clients {
-			for range workerCount {
-				workers.Go(func() (err error) {
-					for index := 0; index < depositsPerWorker && err == nil; index++ {
-						_, err = regionClient.Deposit(t.Context(), "us.alice", 1, metadata)
-					}
-					return err
-				})
-			}
-		}
-		require.NoError(t, workers.Wait())
-		<-backlogAge
-		cluster.applyFault(t, "heal")
-
-		// Equal audits include equal histories.
-		cluster.requireBalances(t, map[string]int64{"us.alice": round * 2 * workerCount * depositsPerWorker})
+		require.Contains(t, string(logs), "net changes applied", region)
 	}
 }
