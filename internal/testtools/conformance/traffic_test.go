@@ -22,10 +22,11 @@ import (
 const (
 	// An odd number of instances makes each alternate between deposits and transfers. The Go SDK sends to the gateways only if they have
 	// many clients, so its first instances send to the leaders, and its last ones to the gateways.
-	// The other clients need few, since the faults reach every gateway. 25 that reconnect together saturate one event loop of Node.js.
-	thinInstanceCount, goInstanceCount = 5, 25
-	paymentInterval                    = 10 * time.Millisecond
-	trafficBalance                     = 1 << 40
+	instanceCount = 25
+	// instancesPerEventLoop share a process of Node.js. If all reconnect together on one event loop, they delay each other by seconds.
+	instancesPerEventLoop = 5
+	paymentInterval       = 10 * time.Millisecond
+	trafficBalance        = 1 << 40
 )
 
 // payment is a deposit to the payee or a transfer to it, with its index as its reference.
@@ -53,11 +54,10 @@ type traffic struct {
 
 func openTraffic(t *testing.T, c *testCluster, language string, d *driver) *traffic {
 	r := &traffic{driver: d, payer: "us." + language + "-payer", payee: "us." + language + "-payee"}
-	instanceCount := thinInstanceCount
-	if language == "go" {
-		instanceCount = goInstanceCount
-	}
 	for index := range instanceCount {
+		if language == "typescript" && index > 0 && index%instancesPerEventLoop == 0 {
+			d = startDriver(t, language)
+		}
 		// With only the gateways in its file, a client must discover the other nodes.
 		command := Command{Endpoints: c.getApplicationEndpointsPath(), Region: "us", FailoverRegions: []string{"eu"}}
 		if command.Record = filepath.Join(c.directory, fmt.Sprintf("%s-%d.jsonl", language, index)); index == 0 {
