@@ -14,6 +14,10 @@ func init() {
 		plantedBug{"seal_before_last_rights_move", retirementAlone, []substitution{
 			{"operator/admin/retire.go", "unmetCondition = p.findRemainingShares(view)", ""},
 		}},
+		plantedBug{"retirement_delays_convergence", retirementAlone, []substitution{
+			{"core/replication/replication.go", "[origin].State.IsCommitted() && !r.ledger.History.NeedsSeed()",
+				"[origin].State.IsCommitted() && !r.ledger.History.NeedsSeed() && !r.ledger.History.GetLifecycles()[origin].State.IsRetiring()"},
+		}},
 		plantedBug{"sealed_region_adds_cuts", retirementAlone, []substitution{
 			{"core/coordinator/coordinator.go", " || c.GetFinalCut() != nil {", " {"},
 		}},

@@ -243,7 +243,7 @@ func (o *retirementOperator) waitUntilFinished() {
 		if strings.Contains(o.unmetCondition, "mirror") && !seenConditions[o.unmetCondition] {
 			seenConditions[o.unmetCondition], deadline = true, s.now+retirementTimeout
 		}
-		if s.now > deadline && !hasAwaitedHolds {
+		if s.now > deadline && !hasAwaitedHolds && strings.Contains(o.unmetCondition, "open holds") {
 			hasAwaitedHolds = true
 			if remaining := o.getRemainingPostponement(); remaining > 0 {
 				s.counters["sim_retirement_postponements"]++

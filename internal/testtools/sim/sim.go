@@ -224,6 +224,7 @@ func (s *simulation) runPhases() {
 		s.usage = meter.buildReport()
 	}
 	injector.healAll()
+	s.watchHeal()
 	s.operator.addition.waitUntilFinished()
 	s.client.isLoading = false
 	s.setProcessors(false)
