@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -213,15 +212,8 @@ func TestRegionThatIsAddedAfterARestoreIsRestoredInTurn(t *testing.T) {
 	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	runAdditionSeeds(t, func(r restoreRun, o *additionOperator) {
-		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation}}
-		loss.changeIsolation(1)
-		r.runFor(4 * time.Second)
-		loss.changeIsolation(-1)
-		for receiver := r.regions[0].nodes[0]; slices.Contains(r.regions[0].nodes, receiver); {
-			receiver = r.waitForCounterIncrease("nets_applied")
-		}
-		r.cutPowerOfRegions(0)
-		r.t.Log("summarized periods:", len(r.restoreRegion(nil).SummarizedPeriods))
+		r.loseRegionBeforeItsBackfill()
+		require.NotEmpty(r.t, r.restoreRegion(nil).SummarizedPeriods)
 		r.waitUntilRecovered()
 		o.startAddition()
 		o.waitUntilFinished()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -43,6 +44,9 @@ func TestReadsResumeSoonerAfterTheHubsFailureThanAfterALeaders(t *testing.T) {
 	require.Zero(t, run.sumCounter("stream_gaps"))
 	run.resolveOutcomes()
 	run.finishRun()
+	slowest := slices.MaxFunc(run.samples, func(a, b paymentSample) int { return cmp.Compare(a.latency, b.latency) })
+	t.Logf("longest payment: %v", slowest.latency)
+	require.Less(t, slowest.latency, 100*time.Millisecond)
 }
 
 // TestIdleLeadersSendTheHubOneAnswerPerCut also shows that the cuts go on without repeated reports.

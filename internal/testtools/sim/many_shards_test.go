@@ -31,8 +31,10 @@ func TestLeadersOfManyShardsStayOnTimeDuringACPUSteal(t *testing.T) {
 	options.WarmUp, options.Duration = 2*time.Second, 3*time.Second
 	result := Run(options)
 	require.NoError(t, result.Err)
+	t.Logf("messages per second: leader %.0f, follower %.0f", result.Usage.MedianShardLeader.Messages, result.Usage.MedianFollower.Messages)
 	require.Less(t, result.Usage.MedianShardLeader.Messages, 2*result.Usage.MedianFollower.Messages+300, "a leader has little more than its Raft messages")
 	require.Less(t, result.Usage.MedianShardLeader.Messages, 1150.0)
+	require.Less(t, result.Usage.MedianFollower.Messages, 600.0)
 	require.Greater(t, result.Metrics.OnTimeShare, 0.97)
 }
 
