@@ -156,3 +156,25 @@ func TestIdleGatewaySendsAtOnce(t *testing.T) {
 	envelope.Calls = append(envelope.Calls, &wire.Call{Request: &wire.Request{Operation: wire.Operation_OPEN}})
 	require.Equal(t, 1, r.runFor(gatewayTestStep, 0).batchCount)
 }
+
+func TestGatewaySendsTheBatchesOfAllLeadersInOneTurn(t *testing.T) {
+	const duration = time.Second
+	r := newGatewayRegion(t, 1)
+	gateway, batchCounts := r.gateways[0], map[int]int{}
+	for now := gatewayTestStep; now <= duration; now += gatewayTestStep {
+		gateway.turn.Now, r.result = now, gatewayResult{}
+		for index, leader := range r.nodes[:config.ReplicaCount] {
+			// Each leader gets its first call at another time, and states the same interval.
+			if now > time.Duration(index)*(maxBatchInterval+time.Millisecond) {
+				gateway.ObserveEnvelope(leader.turn.Node, &wire.Envelope{BatchIntervalUs: uint32(maxBatchInterval.Microseconds())})
+				envelope := gateway.GetWriteEnvelope(leader.turn.Node)
+				envelope.Calls = append(envelope.Calls, &wire.Call{Request: &wire.Request{Operation: wire.Operation_OPEN}})
+			}
+		}
+		if gateway.Flush(func(config.NodeID, bool, *wire.Envelope) {}); now > duration/10 && r.result.batchCount > 0 {
+			batchCounts[r.result.batchCount]++
+		}
+	}
+	require.Len(t, batchCounts, 1, "the turns by their number of batches: %v", batchCounts)
+	require.InDelta(t, int(duration*9/10/maxBatchInterval), batchCounts[config.ReplicaCount], 1)
+}

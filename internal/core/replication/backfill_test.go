@@ -42,7 +42,9 @@ func newSenderFixture(t *testing.T, streamSize uint64) *senderFixture {
 func (f *senderFixture) receiveStatus(peer int, status *wire.LinkStatus) {
 	f.sequence++
 	status.Leader, status.Term, status.Sequence = uint32(config.NewNodeID(peer, 0)), 1, f.sequence
-	status.ReceivingMask, status.Cursors = 1, []*wire.Cursor{{}, {}, {}}
+	if status.ReceivingMask = 1; status.Cursors == nil {
+		status.Cursors = []*wire.Cursor{{}, {}, {}}
+	}
 	update, isNew := f.links.ReceiveStatus(peer, status)
 	require.True(f.t, isNew)
 	f.ReceiveStatus(peer, update)

@@ -7,9 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/shardtest"
 	"woodhaven.example/escrowdb/internal/core/stream"
@@ -109,4 +111,32 @@ func TestTailIsSentAlongsideItsNetChange(t *testing.T) {
 	var incoming incomingNetChange
 	require.NoError(t, incoming.received.Extend(netChange.encoder.Records))
 	require.True(t, incoming.holdTail(stream.Batch{Start: netChange.encoder.RangeEnd}))
+}
+
+// The peer of a shard that was never split subtracts the overlap, which saves a second transfer.
+func TestOnlyASplitShardRestartsANetChangeThatItsPeerHasGrownInto(t *testing.T) {
+	const peer = 1
+	for _, shardCount := range []int{1, 2} {
+		f := newSenderFixture(t, 0)
+		f.turn.Tuning.NetChangeAge, f.turn.Tuning.NetChangeThreshold = 0, 1
+		f.openAccounts(10)
+		middle := f.ledger.History.GetStreamEnd(0)
+		f.openAccounts(20)
+		f.ledger.Accounts.SetShard(ids.ShardMap{InitialCount: 1, Count: shardCount}, 0)
+		f.runTicks(200)
+		sendNetChange := func(peerEnd stream.Cursor) *netchange.Encoder {
+			f.receiveStatus(peer, &wire.LinkStatus{SubscriptionMask: 1, Cursors: []*wire.Cursor{peerEnd.Encode(), {}, {}}})
+			f.runTicks(10)
+			require.NotNil(t, f.outgoing[peer][0].netChange.encoder)
+			return f.outgoing[peer][0].netChange.encoder
+		}
+		first := sendNetChange(stream.Cursor{})
+		require.Same(t, first, sendNetChange(stream.Cursor{}))
+		if second := sendNetChange(middle); shardCount == 1 {
+			require.Same(t, first, second)
+		} else {
+			require.Equal(t, middle, second.RangeStart)
+			require.Same(t, second, sendNetChange(middle))
+		}
+	}
 }

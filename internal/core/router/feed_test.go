@@ -52,3 +52,23 @@ func TestFeedPageHasTheOldestPaymentsOfAllShards(t *testing.T) {
 	require.Equal(t, []uint64{1, 0, 2}, page.Positions)
 	require.EqualValues(t, 3e9-1, page.FinalTimestamp, "the next page has a payment of second 3")
 }
+
+// A shard lists its changes in the order of their arrival, so one of another region can follow a later one.
+func TestFinalTimeOfAFeedPagePrecedesEveryChangeThatItOmits(t *testing.T) {
+	newResponse := func(finalTimestamp uint64, seconds ...int64) *wire.Response {
+		page := &wire.FeedPage{Positions: []uint64{0}, FinalTimestamp: finalTimestamp}
+		for index, second := range seconds {
+			page.Payments = append(page.Payments, wire.Marshal(&pb.Payment{Time: &timestamppb.Timestamp{Seconds: second}}))
+			page.Positions = append(page.Positions, uint64(index+1))
+		}
+		return &wire.Response{Feed: page}
+	}
+	page := mergeFeedPages([]*wire.Response{newResponse(9e9, 3, 5, 2), newResponse(9e9, 4)}, 2)
+	require.Equal(t, []uint64{1, 1}, page.Positions)
+	require.EqualValues(t, 2e9-1, page.FinalTimestamp)
+	require.True(t, page.HasMore)
+
+	page = mergeFeedPages([]*wire.Response{newResponse(1e9), newResponse(9e9, 4)}, 2)
+	require.EqualValues(t, 1e9, page.FinalTimestamp, "a shard without changes bounds the final time too")
+	require.False(t, page.HasMore)
+}

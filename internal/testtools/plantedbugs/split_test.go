@@ -27,6 +27,9 @@ func init() {
 			{"core/shard/split.go", "s.turn.Leaders[s.shard+shardCount].Term != 0", "true"},
 		}},
 	)
+	scenarioBugs = append(scenarioBugs, plantedBug{"relay_sends_overlap_after_split", "", []substitution{
+		{"core/replication/net_change_send.go", "if r.hasAvoidableOverlap(peer, origin) {", "if origin == r.turn.Region && r.hasAvoidableOverlap(peer, origin) {"},
+	}})
 	linkBugs["TestRestoreAfterASplitNeedsTheRestorePointsOfAllShards"] = []plantedBug{
 		{"restore_mixes_totals_of_a_split", "", []substitution{{"operator/backup/planner.go", "counts[point] < shardCount", "counts[point] < 0"}}},
 	}

@@ -1,6 +1,7 @@
 package plantedbugs
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,7 +30,7 @@ func applySubstitutions(t *testing.T, bug plantedBug) map[string]string {
 }
 
 func TestEverySubstitutionAppliesOnce(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, scenarioBugs) {
+	for _, bug := range slices.Concat(plantedBugs, scenarioBugs, slices.Concat(slices.Collect(maps.Values(unitBugs))...)) {
 		t.Run(bug.name, func(t *testing.T) { require.NotEmpty(t, applySubstitutions(t, bug)) })
 	}
 }

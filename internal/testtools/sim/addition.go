@@ -8,7 +8,6 @@ import (
 	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/operator/admin"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
-	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const (
@@ -86,15 +85,9 @@ func (o *additionOperator) isUnopened(region int) bool {
 // isSecondRegion reports whether the cluster starts with one region. o may be nil.
 func (o *additionOperator) isSecondRegion() bool { return o != nil && o.region == 1 }
 
-// isWithheld reports whether the network drops sent. o may be nil.
-func (o *additionOperator) isWithheld(sent message) bool {
-	if o == nil || !o.withholdsBackfill || sent.to.id.Region() != o.region || sent.from.id.Region() == o.region {
-		return false
-	}
-	envelope := new(wire.Envelope)
-	return envelope.UnmarshalVTUnsafe(sent.payload) == nil && slices.ContainsFunc(envelope.RegionMessages, func(message *wire.RegionMessage) bool {
-		return slices.ContainsFunc(message.Batches, (*wire.StreamBatch).GetIsBackfill)
-	})
+// withholdsBackfillOf reports whether the network drops sent if that has backfill. o may be nil.
+func (o *additionOperator) withholdsBackfillOf(sent message) bool {
+	return o != nil && o.withholdsBackfill && sent.to.id.Region() == o.region && sent.from.id.Region() != o.region
 }
 
 // lacksRegion reports whether the API of a node with cluster would reject the IDs of the opened region. o may be nil.

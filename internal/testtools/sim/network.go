@@ -2,7 +2,10 @@ package sim
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
+
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // replayPoolSize bounds the old messages that are kept for replay.
@@ -17,6 +20,8 @@ type network struct {
 	sentCount  int
 	// observe, if set, is called with every message that is sent.
 	observe func(message)
+	// dropsBackfill keeps every region from filling the gaps of its history.
+	dropsBackfill bool
 }
 
 // linkFaults holds the number of active faults of each kind, so that faults can overlap.
@@ -40,6 +45,13 @@ type link struct {
 type message struct {
 	from, to *node
 	payload  []byte
+}
+
+func (m message) hasBackfill() bool {
+	envelope := new(wire.Envelope)
+	return envelope.UnmarshalVTUnsafe(m.payload) == nil && slices.ContainsFunc(envelope.RegionMessages, func(part *wire.RegionMessage) bool {
+		return slices.ContainsFunc(part.Batches, (*wire.StreamBatch).GetIsBackfill)
+	})
 }
 
 func newNetwork(s *simulation) *network {
@@ -68,7 +80,7 @@ func (n *network) sendMessage(sent message, bulk bool) {
 	if n.observe != nil {
 		n.observe(sent)
 	}
-	if bulk && s.operator.addition.isWithheld(sent) {
+	if bulk && (n.dropsBackfill || s.operator.addition.withholdsBackfillOf(sent)) && sent.hasBackfill() {
 		return
 	}
 	if path.delayQueue != nil {

@@ -154,11 +154,6 @@ func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 		isLostInCatchUp, salvageRounds = false, slices.Repeat([]int{lossRoundCount - 1}, len(salvageRounds))
 		salvageRounds[0] = -1
 	}
-	catchUpCounters := []string{"nets_staged", "nets_applied", "nets_applied", "backfill_bytes_proposed"}
-	if l.variant == lossWithStagedNetChange {
-		isLostInCatchUp, catchUpCounters = true, catchUpCounters[:1]
-		l.setClockOffset(240 * time.Millisecond)
-	}
 	for round := range lossRoundCount {
 		if round == isolationRound {
 			l.tight.runBorrowingDebit()
@@ -196,7 +191,7 @@ func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 	if isLostInCatchUp {
 		s.runFor(2 * time.Second)
 		l.changeIsolation(-1)
-		s.waitForCounterIncrease(drawElement(random, catchUpCounters...))
+		s.waitForCounterIncrease(drawElement(random, "nets_staged", "nets_applied", "nets_applied", "backfill_bytes_proposed"))
 		l.changeIsolation(1)
 	}
 	for _, lost := range s.regions[l.region].nodes {

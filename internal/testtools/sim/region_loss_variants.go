@@ -25,8 +25,6 @@ const (
 	lossWithoutAgreedTime lossVariant = "without_agreed_time"
 	// lossWithClocksAhead restarts the isolated region with clocks by which all its holds are overdue.
 	lossWithClocksAhead lossVariant = "clocks_ahead"
-	// lossWithStagedNetChange loses a region whose clocks are slightly ahead as soon as a net change is staged.
-	lossWithStagedNetChange lossVariant = "staged_net_change"
 	// lossTwice loses the region again, before or just after its replay.
 	lossTwice lossVariant = "twice"
 	// lossTwiceWithOldBackup is lossTwice, and only the second restore gets the salvaged streams, which the first has discarded.

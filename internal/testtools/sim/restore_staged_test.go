@@ -1,25 +1,38 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"woodhaven.example/escrowdb/internal/testtools/checker"
 )
 
-// The lost region's clocks are slightly ahead, so the net change that its peer has staged is dated after the end of the lost period.
+// The clocks of us are slightly ahead, and it is lost after it has sent a net change, but before the marker with which eu could adopt that.
 func TestRestoreDiscardsAStagedNetChangeThatIsDatedAfterTheFence(t *testing.T) {
 	t.Parallel()
-	s := newSimulation(Options{Seed: 3})
-	for s.scenario = drawScenario(s.random, s.options); len(s.scenario.topology.Regions) != 2 || s.scenario.cluster.ShardCount != 1; {
-		s.scenario = drawScenario(s.random, s.options)
+	f := startAPIFixture(t, "us", "eu", func(s *scenario) { s.tuning.NetChangeThreshold, s.tuning.NetChangeAge = 512, time.Nanosecond })
+	loss := &regionLoss{restoreWorkload: restoreWorkload{s: f.simulation, region: regionUS}}
+	loss.setClockOffset(240 * time.Millisecond)
+	f.confirmWrites(regionUS, `create_account {id: "us.a" currency: "USD"}`)
+	f.runFor(2 * time.Second)
+	loss.changeIsolation(1)
+	f.runFor(testPartitionDuration)
+	for index := range 50 {
+		f.confirmWrites(regionUS, fmt.Sprintf(`deposit {account_id: "us.a" id: "us.%d" amount: 1}`, index))
 	}
-	require.NoError(t, s.catchFailure(func() {
-		s.startCluster()
-		s.checker = checker.New(checker.Options{Regions: s.scenario.topology.Regions})
-		s.waitUntilRecovered()
-		s.runRegionLoss(lossWithStagedNetChange)
-	}))
-	require.Equal(t, uint64(1), s.counters["sim_restores"])
+	loss.changeIsolation(-1)
+	require.Contains(t, f.regions[regionUS].nodes, f.waitForCounterIncrease("nets_sent"))
+	f.runFor(time.Millisecond)
+	for _, lost := range f.regions[regionUS].nodes {
+		lost.cutPower()
+	}
+	receiver := f.waitForCounterIncrease("nets_staged")
+	f.runFor(100 * time.Millisecond)
+	staged, isStaged := receiver.process.host.GetLedger(0).History.GetStagedNetChange(regionUS)
+	require.True(t, isStaged, "invalid fixture: eu has adopted the net change")
+
+	f.operator.clockError = -time.Second
+	require.NoError(t, f.catchFailure(func() { f.restoreRegion(regionUS, nil) }))
+	require.False(t, f.cluster.Regions[regionUS].Restore.IsBeforeRestore(staged.Floor), "invalid fixture: the lost period includes the net change")
 }

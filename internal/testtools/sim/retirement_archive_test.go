@@ -22,11 +22,16 @@ func TestOnlyARegionThatFindsAllArchivedIDsBecomesASuccessor(t *testing.T) {
 	f.operator.raiseClusterVersion()
 	f.runFor(2 * time.Second)
 
+	f.failStores(storeDown, regionUS)
+	f.restartReplicas() // That empties the caches.
 	// The catalog of us is now that of a release which has omitted one key from the filter.
 	segment, err := f.getLeaderLedger(regionUS).History.Archive.ReadSegment(2)
 	require.NoError(t, err)
 	segment.End.Objects.FilterKeyCount--
 	refused := retirementFixture{f.apiFixture}.startRetirement(regionEU, regionUS)
+	f.runFor(10 * time.Second)
+	require.Contains(t, refused.unmetCondition, "region us is checking", "the check needs the store")
+	f.failStores(storeHealthy, regionUS)
 	f.runFor(10 * time.Second)
 	require.Equal(t, config.RegionDraining, refused.getState())
 	require.ErrorContains(t, refused.planner.Refusal, "region us cannot succeed eu")

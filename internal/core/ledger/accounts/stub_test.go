@@ -101,6 +101,21 @@ func TestCompactionChangesNoOwnedAccountAndNoChain(t *testing.T) {
 	}
 }
 
+// The compacted chunk has more rows than its cache has balances, so their number does not show that the cache is outdated.
+func TestAuditOfAChunkThatGrewBeforeItsCompaction(t *testing.T) {
+	expected, actual := new(NewTable(0, 1)), new(NewTable(0, 1))
+	for _, table := range []*Table{expected, actual} {
+		table.SetShard(ids.ShardMap{InitialCount: 1, Count: 2}, 0)
+		for index := range 100 {
+			if table.Add(0, fmt.Appendf(nil, "us.%d", index), 1); index == 10 {
+				sumBalances(table, 0)
+			}
+		}
+	}
+	compactTable(actual)
+	requireSameAccounts(t, expected, actual, 0)
+}
+
 // BenchmarkSplitMemory reports the heap of a shard of five regions after each split, as a percentage of that before the first.
 func BenchmarkSplitMemory(b *testing.B) {
 	const regionCount, accountCount = 5, 10_000_000
