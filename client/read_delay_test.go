@@ -34,7 +34,7 @@ func startPacedSender(t *testing.T) (enqueue func(*pb.Operation), awaitMessage f
 	gateway.paceMicroseconds.Store(uint32(testGatewayPace.Microseconds()))
 	go gateway.runSender(t.Context(), stream)
 	enqueue = func(request *pb.Operation) {
-		pending := &operation{call: &call{ctx: t.Context(), startTime: time.Now()}, isDefaultRead: isDefaultRead(request)}
+		pending := &operation{call: &call{ctx: t.Context(), startTime: time.Now()}, readKind: getReadKind(request)}
 		require.True(t, gateway.enqueueOperations([]*operation{pending}, time.Now()))
 		synctest.Wait()
 	}
@@ -57,7 +57,7 @@ func TestGatewayPaceDelaysWritesOnlyAfterABurst(t *testing.T) {
 	})
 }
 
-func TestOnlyDefaultReadsOfConcurrentCallersWaitForAWrite(t *testing.T) {
+func TestOnlyAccountReadsOfConcurrentCallersWaitForAWrite(t *testing.T) {
 	newRead := func(read *pb.GetAccountRequest) *pb.Operation {
 		return &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: read}}
 	}
@@ -69,14 +69,17 @@ func TestOnlyDefaultReadsOfConcurrentCallersWaitForAWrite(t *testing.T) {
 		enqueue(defaultRead)
 		require.Equal(t, 6*testGatewayPace, awaitMessage())
 
-		for _, urgent := range []*pb.Operation{
-			{Request: new(pb.Operation_Transfer)}, {Request: new(pb.Operation_GetPayment)},
-			newRead(&pb.GetAccountRequest{Consistency: pb.Consistency_session}), newRead(&pb.GetAccountRequest{AllowPendingCredits: true}),
+		const lowLatencyDelay = 6 * time.Millisecond
+		for next, expected := range map[*pb.Operation]time.Duration{
+			{Request: new(pb.Operation_Transfer)}:                               0,
+			{Request: new(pb.Operation_GetPayment)}:                             0,
+			newRead(&pb.GetAccountRequest{Consistency: pb.Consistency_session}): lowLatencyDelay,
+			newRead(&pb.GetAccountRequest{AllowPendingCredits: true}):           lowLatencyDelay,
 		} {
 			enqueue(defaultRead)
 			time.Sleep(2 * testGatewayPace)
-			enqueue(urgent)
-			require.Zero(t, awaitMessage(), "operation %v", urgent)
+			enqueue(next)
+			require.Equal(t, expected, awaitMessage(), "operation %v", next)
 		}
 		for range timing.FullReadBatchSize {
 			time.Sleep(time.Millisecond)

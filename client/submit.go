@@ -10,6 +10,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 // SubmitOptions applies to all operations of one [Client.Submit].
@@ -78,7 +79,7 @@ type operation struct {
 	// isSentRead means that the current attempt counts toward maxSentReads.
 	isSentRead      bool
 	needsTwoRegions bool
-	isDefaultRead   bool
+	readKind        timing.ReadKind
 	// dueTime is the deadline of the current attempt or, in the retry queue, when to start the next.
 	dueTime time.Time
 	// sendDelay runs from the start of the call until the last attempt was sent.
@@ -120,7 +121,7 @@ func (c *Client) Submit(
 		state := &states[index]
 		state.call, state.index, state.callerTag = shared, index, request.GetTag()
 		state.accountID, state.writeID = c.assignID(request, now)
-		state.needsTwoRegions, state.isDefaultRead = request.GetDurability() == TwoRegions, isDefaultRead(request)
+		state.needsTwoRegions, state.readKind = request.GetDurability() == TwoRegions, getReadKind(request)
 		bodySize += request.SizeVT()
 	}
 	bodies := make([]byte, bodySize)

@@ -39,9 +39,31 @@ const (
 	FullReadBatchSize = 8
 )
 
-// GetGatewayReadDelay returns how long a default account read waits to share a packet on a gateway whose pace is batchInterval: an
-// operation in its client, and a unary response in the gateway.
-func GetGatewayReadDelay(batchInterval time.Duration) time.Duration {
+// ReadKind selects a request's GetGatewayReadDelay.
+type ReadKind uint8
+
+const (
+	// NoAccountRead is any request but GetAccount.
+	NoAccountRead ReadKind = iota
+	// DefaultRead is a linearizable GetAccount.
+	DefaultRead
+	// LowLatencyRead is a session read, or one with allow_pending_credits.
+	LowLatencyRead
+)
+
+// maxLowLatencyInterval is the pace of a gateway that is 55% busy. Up to it, a LowLatencyRead does not wait. Beyond it, the packets of
+// such reads would saturate the gateway (journal/session-reads.md).
+const maxLowLatencyInterval = 4 * time.Millisecond
+
+// GetGatewayReadDelay returns how long a request waits to share a packet on a gateway whose pace is batchInterval: an operation in its
+// client, and a unary response in the gateway.
+func GetGatewayReadDelay(kind ReadKind, batchInterval time.Duration) time.Duration {
+	switch kind {
+	case NoAccountRead:
+		return 0
+	case LowLatencyRead:
+		batchInterval = max(0, batchInterval-maxLowLatencyInterval)
+	}
 	return min(6*batchInterval, 2*MaxBatchInterval)
 }
 

@@ -8,11 +8,11 @@ import (
 )
 
 // IsUrgent reports whether a result is sent at once although the stream is paced. Any other joins the next message. On a gateway, only
-// that of a default read waits. Elsewhere, that of a local write and the first of its batch are urgent, so reads, which end after the
+// that of a read with a delay waits. Elsewhere, that of a local write and the first of its batch are urgent, so reads, which end after the
 // writes of their batch, cause no messages on a busy stream.
 func (a *Advice) IsUrgent(request *wire.Request, response *wire.Response, isFirstOfBatch bool) bool {
 	if a.IsGateway {
-		return a.BatchInterval > 0 && !IsDefaultRead(request)
+		return a.BatchInterval > 0 && timing.GetGatewayReadDelay(GetReadKind(request), a.BatchInterval) == 0
 	}
 	return a.BatchInterval > 0 && (isFirstOfBatch || request.IsWrite() && !response.CrossRegion)
 }
@@ -21,20 +21,28 @@ func (a *Advice) IsUrgent(request *wire.Request, response *wire.Response, isFirs
 // messageAge. Streams to a gateway are sparse, so there that age is usually too high to be a useful bound.
 func (a *Advice) GetAnswerDelay(messageAge time.Duration) time.Duration {
 	if a.IsGateway && a.BatchInterval > 0 {
-		return timing.GetGatewayReadDelay(a.BatchInterval) / 2
+		return timing.GetGatewayReadDelay(timing.DefaultRead, a.BatchInterval) / 2
 	}
 	return 2*a.BatchInterval - messageAge
 }
 
-// IsDefaultRead is false for a session read and one with allow_pending_credits, which callers choose for their latency.
-func IsDefaultRead(request *wire.Request) bool {
-	return request.Operation == wire.Operation_GET_ACCOUNT && request.Session == nil && !request.AllowPendingCredits
+// GetReadKind classifies request for timing.GetGatewayReadDelay.
+func GetReadKind(request *wire.Request) timing.ReadKind {
+	switch {
+	case request.Operation != wire.Operation_GET_ACCOUNT:
+		return timing.NoAccountRead
+	case request.Session != nil || request.AllowPendingCredits:
+		return timing.LowLatencyRead
+	default:
+		return timing.DefaultRead
+	}
 }
 
-// GetResponseDelay returns how long the response to a unary request may wait for another on its connection. Only a default read on a
+// GetResponseDelay returns how long the response to a unary request may wait for another on its connection. Only an account read on a
 // loaded gateway waits.
 func (p *Pacer) GetResponseDelay(request *wire.Request) time.Duration {
-	if !IsDefaultRead(request) {
+	kind := GetReadKind(request)
+	if kind == timing.NoAccountRead {
 		return 0
 	}
 	p.mutex.Lock()
@@ -42,5 +50,5 @@ func (p *Pacer) GetResponseDelay(request *wire.Request) time.Duration {
 	if !p.state.IsGateway {
 		return 0
 	}
-	return timing.GetGatewayReadDelay(p.getBatchInterval())
+	return timing.GetGatewayReadDelay(kind, p.getBatchInterval())
 }

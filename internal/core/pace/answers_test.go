@@ -9,7 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-func TestOnlyDefaultReadsOnALoadedGatewayAreDelayed(t *testing.T) {
+func TestOnlyAccountReadsOnALoadedGatewayAreDelayed(t *testing.T) {
 	getDelay := func(state NodeState, request *wire.Request) time.Duration {
 		pacer := new(Pacer)
 		for range 20 {
@@ -22,6 +22,10 @@ func TestOnlyDefaultReadsOnALoadedGatewayAreDelayed(t *testing.T) {
 	require.Zero(t, getDelay(NodeState{IsGateway: true, Utilization: 0.4}, read))
 	require.Zero(t, getDelay(NodeState{IsLeader: true, Utilization: 0.7, RoundInterval: time.Millisecond}, read))
 	require.Zero(t, getDelay(loaded, &wire.Request{Operation: wire.Operation_OPEN}))
-	require.Zero(t, getDelay(loaded, &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Session: new(wire.SessionRead)}))
-	require.Zero(t, getDelay(loaded, &wire.Request{Operation: wire.Operation_GET_ACCOUNT, AllowPendingCredits: true}))
+	for _, lowLatencyRead := range []*wire.Request{
+		{Operation: wire.Operation_GET_ACCOUNT, Session: new(wire.SessionRead)}, {Operation: wire.Operation_GET_ACCOUNT, AllowPendingCredits: true},
+	} {
+		require.Zero(t, getDelay(NodeState{IsGateway: true, Utilization: 0.55}, lowLatencyRead))
+		require.Equal(t, 40*time.Millisecond, getDelay(NodeState{IsGateway: true, Utilization: 0.75}, lowLatencyRead))
+	}
 }

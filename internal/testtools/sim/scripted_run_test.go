@@ -45,6 +45,8 @@ type wanTraffic struct {
 type paymentSample struct {
 	*payment
 	region int
+	// workloadClass indexes Workload.ListClassNames, for a payment that runLoad has sent.
+	workloadClass int
 	// sentAt counts from the start of the load. finishRun sets class and latency.
 	sentAt, latency time.Duration
 	class           checker.Class
@@ -87,6 +89,7 @@ func (r *scriptedRun) runLoad(duration time.Duration) {
 		count := len(r.client.payments)
 		if r.traffic.sendOperation(r.next); len(r.client.payments) > count {
 			r.addSample(r.client.payments[count], r.next.Region)
+			r.samples[len(r.samples)-1].workloadClass = r.next.Class
 		}
 	}
 	r.runFor(end - r.now)

@@ -74,8 +74,8 @@ func (p *process) sendAsClient(clientIndex int, request *wire.Request, done resp
 	request.Client = uint32(clientIndex)
 	stream.unsent = append(stream.unsent, streamOperation{request, done})
 	sendTime, sendCount := stream.nextSendTime, stream.sendCount
-	if p.isGateway() && pace.IsDefaultRead(request) && len(stream.unsent) < timing.FullReadBatchSize {
-		sendTime = max(sendTime, s.now+timing.GetGatewayReadDelay(stream.receivedAdvice.BatchInterval))
+	if p.isGateway() && len(stream.unsent) < timing.FullReadBatchSize {
+		sendTime = max(sendTime, s.now+timing.GetGatewayReadDelay(pace.GetReadKind(request), stream.receivedAdvice.BatchInterval))
 	}
 	if len(stream.unsent) == 1 || p.isGateway() {
 		s.scheduleAfter(max(0, sendTime-s.now)+s.random.drawUniform(s.scenario.batchDelay), func() {
