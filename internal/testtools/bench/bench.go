@@ -309,6 +309,7 @@ func (r *run) measureAndVerify(ctx context.Context, peers peerGroup) (*Report, e
 	report.Recovery = statuses.buildRecovery(start)
 	if convergedAt := verified.convergedAt; verified.converged {
 		report.ConvergenceSeconds = new(max(convergedAt-max(drainedAt, statuses.recovery.getLastHeal(convergedAt)), 0).Seconds())
+		report.ConvergenceAuditSeconds = verified.auditTime.Seconds()
 	}
 	return report, err
 }

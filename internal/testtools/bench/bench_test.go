@@ -37,6 +37,8 @@ func TestEveryInterfaceResolvesLostAnswers(t *testing.T) {
 			require.InDelta(t, 600, report.PaymentCount, 100)
 			require.Equal(t, report.PaymentCount, report.ConfirmedCount+report.JustifiedRefusalCount)
 			require.NotNil(t, report.ConvergenceSeconds)
+			require.Positive(t, report.ConvergenceAuditSeconds)
+			require.LessOrEqual(t, report.ConvergenceAuditSeconds, *report.ConvergenceSeconds)
 			require.Positive(t, report.ReadCount)
 			require.InDelta(t, 0.93, report.LocalShare, 0.05)
 			require.GreaterOrEqual(t, report.CPUMicrosecondsPerPayment, 7.0)

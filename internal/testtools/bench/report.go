@@ -105,6 +105,8 @@ type Report struct {
 	ReadP99Ms          float64 `json:"read_p99_ms"`
 	// ConvergenceSeconds is nil if the regions did not converge, which is also a violation.
 	ConvergenceSeconds *float64 `json:"convergence_seconds"`
+	// ConvergenceAuditSeconds is the duration of the first equal audits. An audit reads the state at a cut that it chooses when it starts.
+	ConvergenceAuditSeconds float64 `json:"convergence_audit_seconds"`
 	Recovery
 	ViolationCount       int                  `json:"violation_count"`
 	ViolationCountByRule map[checker.Rule]int `json:"violation_count_by_rule"`
@@ -265,7 +267,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	text += fmt.Sprintf("\nserver CPU\t%.1f µs per payment\nbetween regions\t%.1f bytes per payment, %.1f rights messages/s\n",
 		r.CPUMicrosecondsPerPayment, r.WANBytesPerPayment, r.RightsMessagesPerSecond)
 	if r.ConvergenceSeconds != nil {
-		text += fmt.Sprintf("convergence\t%.2f s\n", *r.ConvergenceSeconds)
+		text += fmt.Sprintf("convergence\t%.2f s, of which the equal audits took %.2f s\n", *r.ConvergenceSeconds, r.ConvergenceAuditSeconds)
 	}
 	if r.CatchUpSeconds != nil && r.HistoryCatchUpSeconds != nil {
 		text += fmt.Sprintf("catch-up\t%.2f s for the balances, %.2f s for the history\n", *r.CatchUpSeconds, *r.HistoryCatchUpSeconds)

@@ -92,6 +92,8 @@ func (r *run) startProbes(ctx context.Context, group *sync.WaitGroup, dispatch *
 // verification is the result of verifyCluster.
 type verification struct {
 	convergedAt time.Duration
+	// auditTime is the duration of the audits that ended at convergedAt.
+	auditTime   time.Duration
 	converged   bool
 	peerMetrics []*loadMetrics
 }
@@ -116,6 +118,7 @@ func (r *run) verifyCluster(ctx context.Context, peers peerGroup, statuses *stat
 	// Convergence is timed first, because the history and the other parts' records can take minutes to arrive.
 	result.converged = r.checker.WaitForEqualBalances(cluster, options)
 	result.convergedAt = r.Now()
+	result.auditTime = result.convergedAt - time.Duration(cluster.lastAuditTime.Load())
 	r.progress.StartPhase("collecting the other parts' records", progress.UnknownTotal)
 	if result.peerMetrics, err = r.collectRecords(peers); err == nil && result.converged {
 		statuses.waitForHistory(ctx, r.SettleTimeout, r.progress)
@@ -131,6 +134,8 @@ type verificationCluster struct {
 	run *run
 	// skippedTime advances the clock once ctx has ended, so that every step of the verification times out at once.
 	skippedTime atomic.Int64
+	// lastAuditTime is when the last audit was requested.
+	lastAuditTime atomic.Int64
 }
 
 func (c *verificationCluster) Execute(region int, operations []*pb.Operation) []*pb.Result {
@@ -150,6 +155,7 @@ func (c *verificationCluster) ListEntries(region int, request *pb.ListEntriesReq
 }
 
 func (c *verificationCluster) GetAudit(region int) (*pb.Audit, error) {
+	c.lastAuditTime.Store(int64(c.run.Now()))
 	return c.run.cluster.getAudit(c.ctx, region, c.run.SettleTimeout)
 }
 
