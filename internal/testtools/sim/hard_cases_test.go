@@ -88,7 +88,7 @@ func TestMeasureMerchant(t *testing.T) {
 // TestMeasureDryPayer reports the figures of journal/long-debit-queues.md for the payments beside a hot payer.
 func TestMeasureDryPayer(t *testing.T) {
 	skipWithoutHardCaseSeed(t)
-	for _, rate := range []float64{40_000, 120_000} {
+	for _, rate := range []float64{20_000, 40_000} {
 		for name, openingDemand := range map[string]time.Duration{"funded": time.Hour, "dry": 4 * time.Second} {
 			t.Run(fmt.Sprintf("rate=%.0f/%s", rate, name), func(t *testing.T) {
 				spec, err := workload.Load("dry-payer")
@@ -97,8 +97,10 @@ func TestMeasureDryPayer(t *testing.T) {
 				run := runChargedLoad(t, Options{
 					Seed: *hardCaseSeed, Workload: spec, AccountCount: 50_000, Rate: rate, RegionCount: 3, ShardCount: 4, ClientCount: 1,
 				}, 4*time.Second)
-				payerShare, otherShare := run.getClassShares("hot")
-				t.Logf("payer=%.4f others=%.4f timeouts=%d", payerShare, otherShare, run.sumCounter("timeouts"))
+				_, otherShare := run.getClassShares("hot")
+				metrics := run.client.computeMetrics()
+				t.Logf("others=%.4f refusal_p50_ms=%.0f p99_ms=%.0f timeouts=%d debits_queued=%d entry_bytes=%d", otherShare, metrics.RefusalP50Millis,
+					metrics.P99Millis, run.sumCounter("timeouts"), run.sumCounter("debits_queued"), run.sumCounter("entry_bytes_applied"))
 			})
 		}
 	}
