@@ -20,8 +20,6 @@ const (
 	shortQueueLength = 64
 	visitsPerArrival = 4
 	visitInterval    = 16 * time.Microsecond
-	// A queue has at most minRefusalWindow refusals proposed, or its length over refusalWindowDivisor if that is more.
-	minRefusalWindow, refusalWindowDivisor = 256, 16
 )
 
 // reviewState keeps the cost of the reviews per debit independent of the length of its queue (journal/long-debit-queues.md).
@@ -45,8 +43,6 @@ type review struct {
 	local, obtainable, reachable int64
 	oldestBorrower               *waitingDebit
 	needsQuery, hasFailedBound   bool
-	// refusingCount is the number of visited debits whose refusal is proposed.
-	refusingCount int
 }
 
 func (q *debitQueue) appendDebit(debit *waitingDebit) {
@@ -153,7 +149,6 @@ func (b *Borrower) endIfExpired(debit *waitingDebit) bool {
 func (b *Borrower) reviewDebit(debit *waitingDebit, pass *review) {
 	queue := debit.queue
 	if debit.state == debitRefusing {
-		pass.refusingCount++
 		return
 	}
 	if debit.state == debitExecuting || debit.amount <= pass.local-queue.getReserve(debit.amount) {
@@ -172,12 +167,7 @@ func (b *Borrower) reviewDebit(debit *waitingDebit, pass *review) {
 			b.reviewDebit(debit, pass)
 			return
 		}
-		if pass.refusingCount >= max(minRefusalWindow, len(queue.debits)/refusalWindowDivisor) {
-			debit.state = debitUncovered // The commit of the proposed refusals makes the queue due again.
-			return
-		}
 		debit.state = debitRefusing
-		pass.refusingCount++
 		b.proposeWrite(debit.operation, refusal, queue.getReserve(debit.amount))
 		return
 	}
