@@ -38,6 +38,25 @@ and up to 14% afterwards (one run each). The shares on time of those runs show o
 - A small debit behind 16 that the share does not cover waits for the next complete review: at most a quarter of the time in which the queue's length arrives, or 16 µs per waiting debit.
 - A borrow request and a balance query still read the whole queue, a few times per 25 ms at most.
 
+## The other payments
+
+The target is that they stay within 0.01 of their share beside a funded payer, at 90,000 debits/s. **It is missed from 30,000.** `TestMeasureDryPayer -hard-case.seed` has three regions of four shards
+in the one-core model. The payer is empty for about half of the 4 s that count.
+
+| The payer's debits/s | The others on time, seeds 1 to 3: funded | Dry | Median refusal, ms |
+| --- | --- | --- | --- |
+| 15,000 | 0.993, 0.993, 0.993 | 0.990, 0.978, 0.989 | 286 to 352 |
+| 30,000 | 0.995, 0.985, 0.995 | 0.964, 0.908, 0.942 | 367 to 602 |
+| 90,000, seed 1 | The model overloads, and the run fails | The same | |
+
+In seed 1, every late local payment was on the payer's shard, whose half seconds had 0.26 to 0.98 while it was empty.
+
+**Wrong guess: the refusals come in bursts.** They do: one barrier released up to 6,000, and typically 1,500. "Experiment: limit the refusals that one account has proposed" allowed 256, or a 16th of the queue.
+The others then had 0.962 and 0.912 in seeds 1 and 2, and the median refusal rose from 440 and 602 ms to 782 and 653. With 128 or a 64th, they had 0.963 and 0.926, and seed 2 had 10,834 timeouts.
+
+The likelier cause is the leader's load, which was not isolated: a refused debit is proposed twice, once to find the share too small and once to record the refusal. Skipping the first proposal behind a long queue was not built,
+since that one also finds the outcome of a retry.
+
 ## Many short queues
 
 On real one-core machines at 180,000/s, the busiest leaders spent 9.3% of their process on reviews, 2.6% on the router's sweep, 2.7% on waiting reads, and 2.2% on observing postings.

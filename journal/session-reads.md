@@ -50,6 +50,43 @@ on time, with slow writes and fast reads; the other five had 0.998 or more, and 
 
 **Through gateways the median misses the target.** A read waits for the SDK's next batch, for the gateway's next batch, and for the leader's next commit. Each wait saves a packet. Without the last, the median was still 12 ms with 4 shards.
 
+### With the hub and routes
+
+The same command at a later commit, with 40,000 accounts. The gateways' rows have `--clients 200 --duration 10s --warm-up 6s`. Rows with 4 shards have three seeds, and the others one.
+
+| Path, shards, payments/s | Default read p50 and p99, ms | Session read | `on_time_share`, default | With session reads |
+| --- | --- | --- | --- | --- |
+| SDK to leaders, 4, 12,000 | 33–35, 43–56 | 6.7–7.3, 13–20 | 1.000 | 0.985–1.000 |
+| SDK to leaders, 32, 48,000 | 68, 147 | 6.5, 14 | 0.999 | 0.998 |
+| 17 gateways, 4, 9,000 | 39–40, 56–57 | 14, 23 | 0.998–0.999 | 0.996–0.998 |
+| 17 gateways, 4, 18,000 | 62–64, 95–98 | 29, 51–52 | 0.996–0.998 | 0.996–0.999 |
+| 32 gateways, 32, 18,000, for 8 s | 101, 169 | 14, 55 | 0.940 | 0.957 |
+
+The late payments of the last row were not explained.
+
+`TestMeasureMerchant -hard-case.seed` gives one region the busiest one's 18,000 payments/s, of which 600 go to the merchant that is read 100 times a second. Its target is 0.97.
+
+| Payments to the merchant on time, seeds 1 to 3 | Default reads | Session reads |
+| --- | --- | --- |
+| One SDK client | 1.000, 1.000, 1.000 | 1.000, 1.000, 1.000 |
+| 200 clients, 17 gateways | 0.764, 0.889, 0.847 | 0.997, 0.984, 0.997 |
+
+The model's first row does not reproduce the 0.53 of real machines, which preceded the hub.
+
+### A loaded gateway
+
+The fourth row above at first collapsed. Gateways are sized for default reads, which [share their packets with writes](sparse-streams.md). Session reads and those with `allow_pending_credits` never waited, so
+a gateway got half as many batches more, and exceeded its quota. They now wait as default reads do, from a higher load.
+
+| They wait on a gateway that is over | `on_time_share`, seeds 1 and 2 | Read p50 and p99, ms | Clients' batches, thousands |
+| --- | --- | --- | --- |
+| Never | 0.338, 0.069 | 45 to 208, 432 to 1,187 | 342 to 355 |
+| 65% busy | 0.997, 0.997 | 23, 44 to 46 | 279 |
+| **55% busy** | 0.996, 0.999 | 29, 52 | 253 |
+| 45% busy, like default reads | 0.998, 0.997 | 35 to 36, 61 | 234 |
+
+65% is better in the model, but real gateways [stall from 64%](stalls.md#the-causes). So a session read stays under 30 ms at the p99 only with about half of the peak's load per gateway. Unary calls have the same rule, which was not measured.
+
 ## What each change gains
 
 With 4 gateways at 8,000/s, where default reads have 0.999 on time and 2,690 to 2,700 packets/s:

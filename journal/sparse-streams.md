@@ -30,7 +30,7 @@ Each row adds one change to the one above.
 - **The client is the better place for a read to wait.** A read that joins a write's message often joins its answer too.
 - **Linux stops delaying acknowledgements** after a pause of 40 ms, which is frequent at this rate.
 
-The price is 20 ms more for a default read on a loaded gateway. A sequential caller's reads, session reads and payment lookups now wait for no write, and their results and those of cross-region writes are sent at once.
+The price is 20 ms more for a default read on a loaded gateway. A sequential caller's reads, session reads and payment lookups now wait for no write, and their results and those of cross-region writes are sent at once. Session reads [later had to wait too](session-reads.md#a-loaded-gateway).
 
 ## What remains
 

@@ -170,7 +170,8 @@ In the second run, the second busiest region was isolated for 597 s. The periods
 The lag was under 2 s after 3.5 s, and the history complete after 127 s. The earlier release's 0.74 was on other machines, with a split in three, so no gain is shown.
 
 **Unexplained:** equal audits took 10 and 30 s after these two loads, 14 s after the [split](split.md#at-full-size) and 8 s after one run above, against about 2 s otherwise. The figure includes the audits, which are background work.
-No run has separated their time from that of the balances.
+No run has separated their time from that of the balances. By the code, they can account for all of it: an audit that gets no idle time ends at half of its timeout, which is 15 s in `bench`. The first round starts at the last
+outcome, before the regions can agree, so the figure is two rounds. It then shows only that the balances agreed when the second started. `convergence_audit_seconds` now reports that round's duration.
 
 ## The fleet, with the hub
 
