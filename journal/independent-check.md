@@ -293,7 +293,7 @@ The limit and the rules are the same, and all 18 planted bugs are caught. The fa
 
 The other schedules of `bench-faults.sh`, and so the SDK, were not repeated. [Still not covered](#still-not-covered) applies.
 
-The change to `call_limit.py` was reviewed by someone other than its author. It only disables the script's garbage collector, and its
+The change to `call_limit.py` was reviewed by a model that did not write it. It only disables the script's garbage collector, and its
 limits and load are the same.
 
 Adding back-off to the generator would probably make seed 94012 pass, but it would weaken the workload, so it was not done. The cost of

@@ -14,7 +14,7 @@
   CI also syncs the disk before the suite, and runs three scenarios at a time instead of five, since the stall came when five began their load together. Whether that prevents it is unknown.
 - **Failed attempts.** Two models that did not write the change planted defects in the SDK.
   - The first version deducted every gap between heartbeats. It missed a storm of goroutines, and a raw system call that blocks the garbage collector. A test of the SDK's imports now excludes the second.
-  - The second deducted gaps with under an eighth of the processors busy. It missed a 1 GiB `copy` and a dump of 130,000 stacks, which stop the world on one core. Its reviewer proposed and tried the limit of half a core, which catches both.
+  - The second deducted gaps with under an eighth of the processors busy. It missed a 1 GiB `copy` and a dump of 130,000 stacks, which stop the world on one core. A review led to the limit of half a core, which was tried and catches both.
 - **Review.** A third model confirmed that the suite fails on both of those defects, in four of four runs. With two busy loops on each core, a defect that stopped the world once got a third of a core,
   was deducted, and passed in three of four runs. So the check is as strict as before only on the free cores that the suite requires.
 - **Second fix.** CPU time cannot tell a stall of the machine from one that the SDK causes on a busy machine. So `bench` now starts a second process that only records its own heartbeats, and deducts only the
