@@ -141,8 +141,8 @@ func (l *Ledger) prepareTransaction(write *Write, exists bool) Result {
 		result.Reservation = &ReservationResult{AmountLimit: slices.Clone(l.encodeAmountLimit(&debit, &result))}
 	default:
 		amount := max(debit.Amount, min(write.Amount, l.getSpendableShare(write.Account).AddAmount(-write.Reserve).Clamp()))
-		// A local_only transaction asks no other region, so only the shares that this one knows can tell.
-		isUnreachable := reservation.RightsUnreachable || write.LocalOnly && l.SumShares(write.Account, math.MaxUint32) > l.SumShares(write.Account, 0)
+		// A local_only transaction asks no other region, and any of them may have confirmed a credit that this one has not applied.
+		isUnreachable := reservation.RightsUnreachable || write.LocalOnly
 		result.Reservation = &ReservationResult{Amount: amount, RightsUnreachable: isUnreachable && amount < write.Amount}
 	}
 	return result

@@ -200,6 +200,9 @@ func (c *Checker) applyConfirmedLegs(first WriteIndex, answer *pb.Transaction) (
 	if c.setPartAmounts(first, func(index int) int64 { return legs[index].Moved }); answer.RightsUnreachable && !hasShortfall {
 		return "has rights_unreachable without a shortfall"
 	}
+	if c.getWrite(first).flags&flagLocalOnly != 0 && hasShortfall && !answer.RightsUnreachable {
+		return "has a shortfall with local_only, but not rights_unreachable"
+	}
 	return problem
 }
 

@@ -86,9 +86,12 @@ func TestIsolatedRegionConfirmsTransactionsWithinItsShares(t *testing.T) {
 	refused := newOverdraft(payerID, creditID, shopID, 111)
 	c.requireRefused(t, refused, "rights_unavailable")
 	require.Equal(t, "60 40 true", describeLegs(c.sendHTTP(t, newOverdraft(payerID, creditID, shopID, 100)).body))
+	localOverdraft := newOverdraft(payerID, creditID, shopID, 3)
+	localOverdraft.body["local_only"] = true
+	require.Equal(t, "0 3 true", describeLegs(c.sendHTTP(t, localOverdraft).body), "the payer has 1000 in eu, which us has not applied")
 	c.applyFault(t, "heal")
 	c.requireRefused(t, refused, "rights_unavailable")
-	c.requireBalances(t, map[string]int64{payerID: 1000, creditID: 10, shopID: 100})
+	c.requireBalances(t, map[string]int64{payerID: 1000, creditID: 7, shopID: 103})
 }
 
 func TestBenchSendsTransactionsThroughEveryInterface(t *testing.T) {
@@ -136,7 +139,7 @@ func TestReplayOfTransactionsKeepsTheirAmounts(t *testing.T) {
 	require.JSONEq(t, `{"counts": {"applied": 3, "recorded": 1, "skipped": 1}, "problems": []}`, string(c.fetchAnswer(t, "replay "+recordPath)))
 	require.JSONEq(t, `{"counts": {"skipped": 5}, "problems": []}`, string(c.fetchAnswer(t, "replay "+recordPath)))
 	c.requireSuccess(t, "open", "us")
-	require.Equal(t, "60 30 false", describeLegs(c.sendHTTP(t, lost).body))
+	require.Equal(t, "60 30 true", describeLegs(c.sendHTTP(t, lost).body))
 	c.requireRefused(t, refused, "rights_unavailable")
 	c.requireBalances(t, map[string]int64{payerIDs[0]: 500, payerIDs[1]: 65, shopID: 135})
 }

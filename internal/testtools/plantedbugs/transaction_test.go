@@ -23,6 +23,9 @@ func init() {
 		plantedBug{"shortfall_without_proof", "partition", []substitution{
 			{"core/shard/transaction.go", "} else if operation.LocalOnly {", "} else {"},
 		}},
+		plantedBug{"local_shortfall_is_unmarked", "partition", []substitution{
+			{"core/ledger/transaction.go", "reservation.RightsUnreachable || write.LocalOnly", "reservation.RightsUnreachable"},
+		}},
 		plantedBug{"pending_read_lacks_part", "local_delay,pause", []substitution{
 			{"core/shard/transaction.go", "		if hasReservation {\n", "		if false {\n"},
 		}},
