@@ -172,6 +172,10 @@ func (a *attempt) hasPendingPayer() bool {
 	return slices.ContainsFunc(a.payers, func(p payer) bool { return p.state == payerPending })
 }
 
+func (a *attempt) hasUnreachableRights() bool {
+	return slices.ContainsFunc(a.payers, func(p payer) bool { return p.rightsUnreachable })
+}
+
 // computeDemand returns what p must reserve, unless that depends, directly or through other payers, on one without a reservation.
 func (a *attempt) computeDemand(p *payer) (demand legs.Demand, isKnown bool) {
 	list := a.Transaction.Legs
@@ -208,7 +212,7 @@ func (d *Decider) advanceAttempt(a *attempt) {
 		isComplete = isComplete && p.hasAmounts
 	}
 	if isComplete && !d.finishSurvivingReplay(a) {
-		a.Transaction.RightsUnreachable = a.operation.Terms.Transaction.RightsUnreachable || slices.ContainsFunc(a.payers, func(p payer) bool { return p.rightsUnreachable })
+		a.Transaction.RightsUnreachable = a.operation.Terms.Transaction.RightsUnreachable || a.hasUnreachableRights()
 		d.proposeDecision(a, pb.Reason_none)
 	}
 }
@@ -254,7 +258,11 @@ func (d *Decider) receiveReservation(a *attempt, p *payer, response *wire.Respon
 		if stored := (&postings.Posting{Refusal: response.Reason, Derived: a.AmountLimit}).GetAmountLimit(); stored != nil {
 			limit = *stored
 		}
-		d.refuseAttempt(a, response.Reason, legs.FindUncoveredLeg(a.Transaction.Legs, p.accountID, limit))
+		refusal := response.Reason
+		if refusal == pb.Reason_insufficient_funds && a.hasUnreachableRights() {
+			refusal = pb.Reason_rights_unavailable // Those rights may have raised a remainder that p pays.
+		}
+		d.refuseAttempt(a, refusal, legs.FindUncoveredLeg(a.Transaction.Legs, p.accountID, limit))
 		return
 	}
 	if p.rightsUnreachable = response.Reservation.GetRightsUnreachable(); response.Reservation == nil {

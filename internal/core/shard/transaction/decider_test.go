@@ -24,6 +24,7 @@ type deciderFixture struct {
 	requests  map[string]*wire.Request
 	callbacks map[string]func(*wire.Response)
 	decision  *transaction.Decision
+	refusal   pb.Reason
 	// lastDeadline is that of the last call.
 	lastDeadline time.Duration
 }
@@ -41,8 +42,8 @@ func startDeciderWithLegs(t *testing.T, list []*pb.LegOutcome) *deciderFixture {
 	f, turn := &deciderFixture{requests: map[string]*wire.Request{}, callbacks: map[string]func(*wire.Response){}}, shardtest.NewFixture(t, 2, 1).Turn
 	f.Decider = transaction.NewDecider(transaction.DeciderOptions{
 		Environment: transaction.Environment{Clock: &turn.Clock, Topology: &turn.Topology, Counters: turn.Counters, CallShard: f.recordCall},
-		ProposeDecision: func(operation *call.Operation, _ pb.Reason) bool {
-			f.decision = f.GetDecision(operation)
+		ProposeDecision: func(operation *call.Operation, refusal pb.Reason) bool {
+			f.decision, f.refusal = f.GetDecision(operation), refusal
 			return true
 		},
 	})
@@ -81,6 +82,20 @@ func TestDeciderDatesTheDecisionAfterEveryReservation(t *testing.T) {
 	f.grantReservation("us.a", 10, 5)
 	require.NotNil(t, f.decision)
 	require.EqualValues(t, 1<<62, f.ObservedClock)
+}
+
+// A partition heals between the two reservations. With the unreachable rights of us.a, us.b might have covered the remainder.
+func TestDeciderRefusesTheRemainderOfUnreachableRightsAsUnavailable(t *testing.T) {
+	for isUnreachable, expected := range map[bool]pb.Reason{false: pb.Reason_insufficient_funds, true: pb.Reason_rights_unavailable} {
+		for _, delay := range []time.Duration{0, time.Second} {
+			f := startDecider(t)
+			f.callbacks["us.a"](&wire.Response{Reservation: &wire.ReservationOutcome{Amount: 4, RightsUnreachable: isUnreachable}})
+			f.advanceTime(delay) // After a second, the attempt has released us.a.
+			f.callbacks["us.b"](&wire.Response{Reason: pb.Reason_insufficient_funds})
+			require.Equal(t, expected, f.refusal, "delay %v", delay)
+			require.EqualValues(t, 1, f.decision.Transaction.GetRefusedLeg())
+		}
+	}
 }
 
 func TestDeciderRecomputesARemainderAfterAYield(t *testing.T) {
