@@ -7,6 +7,7 @@ import struct
 import sys
 import time
 from collections import defaultdict
+from datetime import datetime, timezone
 from typing import Any
 
 Json = dict[str, Any]
@@ -41,6 +42,16 @@ def measure_node_seconds(connection: socket.socket | None) -> float | None:
 
 def format_past_time(age_seconds: float) -> str:
     return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - age_seconds))
+
+
+def format_time(unix_seconds: float) -> str:
+    return datetime.fromtimestamp(unix_seconds, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def parse_nanoseconds(text: str) -> int:
+    """Returns an RFC 3339 time in UTC as nanoseconds since 1970."""
+    seconds, fraction = normalize_time(text).split(".")
+    return int(datetime.fromisoformat(seconds + "+00:00").timestamp()) * 10**9 + int(fraction)
 
 
 def format_replay_line(call: Json) -> str:

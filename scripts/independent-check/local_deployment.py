@@ -5,6 +5,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -157,11 +158,14 @@ class Deployment(contextlib.AbstractContextManager):
     @contextlib.contextmanager
     def record_load(self, name: str) -> Iterator[None]:
         self.run_command("cluster", "wait")
-        recorder = subprocess.Popen(self.build_recorder_command("load", name))
+        recorder = subprocess.Popen(self.build_recorder_command("load", name), start_new_session=True)
         try:
             yield
-        finally:
-            recorder.terminate()
+        except BaseException:
+            # After SIGTERM, its clients would retry their writes for minutes on a cluster that has stopped.
+            os.killpg(recorder.pid, signal.SIGKILL)
+            raise
+        recorder.terminate()
         if recorder.wait() != 0:
             raise RuntimeError(f"the recorder of load {name} exited with status {recorder.returncode}")
         time.sleep(SETTLE_SECONDS)

@@ -35,7 +35,7 @@ measurements: dict[str, object] = {}
 
 
 def check_answers(history: History) -> None:
-    for call in history.calls:
+    for call in (call for call in history.calls if "command" not in call):
         expected = {"write": [200, 402], "repeat": [200, 402], "conflict": [409], "setup": [200, 404]}.get(call["label"], [200])
         expected = [*call.get("expected_statuses", expected)]
         follows_restore = any(restore.start < call["end"] for restore in history.restores)
@@ -161,6 +161,7 @@ def check_funds(history: History) -> None:
 
 def check_availability(history: History) -> None:
     failovers = [Interval(fault.start, fault.end + FAILOVER_SECONDS, fault.target.split("-")[0]) for fault in history.faults if fault.action == "kill"]
+    failovers += [Interval(start, end + FAILOVER_SECONDS, node.split("-")[0]) for start, end, node in history.pauses]
     for call in history.calls_by_label["write"]:
         is_local_write = call["path"].endswith(("-counter/deposits", "-reserve/withdrawals")) and not call["expected"]
         if is_local_write and not overlaps(call, failovers + history.outages + history.restores, call["region"], call["node"]):
@@ -174,7 +175,9 @@ def check_availability(history: History) -> None:
         loss_time = next((partition.start for partition in history.find_certain_intervals("isolate", "heal") if partition.start < start < partition.end), start)
         for call in history.calls_by_label["write"]:
             write_id = call["body"]["id"]
-            if write_id.startswith(region + ".") and start < call["start"] and call["end"] < end and loss_time < history.attempts[write_id][0]["start"]:
+            # Another region answers the retry of a write that the replay has brought back.
+            is_replayed = call["region"] != region and write_id in history.writes and history.writes[write_id]["end"] < call["start"]
+            if write_id.startswith(region + ".") and not is_replayed and start < call["start"] and call["end"] < end and loss_time < history.attempts[write_id][0]["start"]:
                 require("closed_until_opened", call["status"] in RETRYABLE_STATUSES, call)
     # Another region must be able to read its store.
     for start, end, region in history.find_certain_intervals("stop_store", "start_store"):

@@ -96,8 +96,11 @@ def main() -> None:
         sys.exit(__doc__)
     endpoints_path, directory = Path(sys.argv[1]), Path(sys.argv[2])
     directory.mkdir(parents=True, exist_ok=True)
-    calls = load_calls(directory)
     stop_event = multiprocessing.Event()
+    # Loading a long record can take longer than a short load.
+    if sys.argv[3] == "load":
+        signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
+    calls = load_calls(directory)
 
     def run_load(session: Session, region: str) -> None:
         clients = RegionClients(session, region, list_answered_writes(calls))
@@ -106,7 +109,6 @@ def main() -> None:
 
     match sys.argv[3:]:
         case ["load", name]:
-            signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
             run_in_each_region(endpoints_path, directory, name, run_load)
         case ["state", name, count]:
             run_in_each_region(endpoints_path, directory, name, lambda session, region: record_state(session, region, calls, name, int(count)))
