@@ -105,7 +105,7 @@ class MutationFinder:
             Mutation("unreachable_needs_partition", overdraft, "response.transaction.rights_unreachable", True),
             Mutation("shortfall_empties_payer", wallet_payments, "response.transaction.legs", shift_to_remainder),
             Mutation("predicted_amounts", self.find_write(lambda write: has_short_sweep(write, "-solo")), "response.transaction.legs.0.amount", add_number(-1)),
-            Mutation("frozen_balance_constant", self.find_read("account", lambda call: "freeze_id" in call), "response.balance", add_number(-1)),
+            Mutation("frozen_balance_constant", [call for call in self.history.select_calls("account") if "freeze_id" in call][::2], "response.balance", add_number(-1)),
         ]
 
     def list_recovery_mutations(self) -> list[Mutation]:
