@@ -112,14 +112,15 @@ func (o *Options) applyDefaults(endpoints *Endpoints) error {
 
 // Client is a connection to the nodes of one region. It is safe for concurrent use; share one per region and process.
 type Client struct {
-	options   Options
-	endpoints *Endpoints
-	revoked   *revocationSet
-	nodes     atomic.Pointer[[]*node]
-	token     *tokenStore
-	retries   retryQueue
-	route     gatewayRoute
-	monitor   monitor
+	options      Options
+	endpoints    *Endpoints
+	revoked      *revocationSet
+	nodes        atomic.Pointer[[]*node]
+	token        *tokenStore
+	retries      retryQueue
+	route        gatewayRoute
+	monitor      monitor
+	versionCheck versionCheck
 	// failover and recorder are nil without their options.
 	failover *failover
 	recorder *recorder
@@ -180,7 +181,7 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 // start connects to the nodes of options.Region.
 func (c *Client) start(parent context.Context, endpoints *Endpoints) error {
 	options := c.options
-	c.staleLeaders, c.retries.nodeRecovered = newSignal(), newSignal()
+	c.staleLeaders, c.retries.nodeRecovered, c.versionCheck.requested = newSignal(), newSignal(), newSignal()
 	c.lifetime, c.cancel = context.WithCancel(parent)
 	c.rotation.Store(rand.Uint32())
 	c.endpoints = &Endpoints{Token: endpoints.Token, CACertificate: endpoints.CACertificate, Regions: maps.Clone(endpoints.Regions)}
@@ -202,6 +203,7 @@ func (c *Client) start(parent context.Context, endpoints *Endpoints) error {
 		c.goroutines.Go(c.trackLeaders)
 	}
 	c.goroutines.Go(c.route.trackRoutes)
+	c.goroutines.Go(c.runVersionChecks)
 	return nil
 }
 

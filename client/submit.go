@@ -77,9 +77,10 @@ type operation struct {
 	lastError    *attemptError
 	lastNode     *node
 	// isSentRead means that the current attempt counts toward maxSentReads.
-	isSentRead      bool
-	needsTwoRegions bool
-	readKind        timing.ReadKind
+	isSentRead       bool
+	needsTwoRegions  bool
+	matchesAnyRegion bool
+	readKind         timing.ReadKind
 	// dueTime is the deadline of the current attempt or, in the retry queue, when to start the next.
 	dueTime time.Time
 	// sendDelay runs from the start of the call until the last attempt was sent.
@@ -122,6 +123,7 @@ func (c *Client) Submit(
 		state.call, state.index, state.callerTag = shared, index, request.GetTag()
 		state.accountID, state.writeID = c.assignID(request, now)
 		state.needsTwoRegions, state.readKind = request.GetDurability() == TwoRegions, getReadKind(request)
+		state.matchesAnyRegion = request.GetMatchAnyRegion()
 		bodySize += request.SizeVT()
 	}
 	bodies := make([]byte, bodySize)
@@ -217,10 +219,12 @@ func (c *Client) dispatchOperations(operations []*operation, now time.Time) {
 	for _, pending := range operations {
 		if cause := pending.call.checkExpiry(now); cause != nil {
 			c.abandonOperation(pending, cause)
-		} else if target := c.selectNode(pending.accountID, pending.lastNode, rotation); target != nil && target.index < len(groups) {
-			groups[target.index] = append(groups[target.index], pending)
-		} else {
+		} else if target := c.selectNode(pending.accountID, pending.lastNode, rotation); target == nil || target.index >= len(groups) {
 			unassigned = append(unassigned, pending)
+		} else if pending.matchesAnyRegion && !c.versionCheck.hasVersion6.Load() {
+			c.deferUntilVersion6(pending)
+		} else {
+			groups[target.index] = append(groups[target.index], pending)
 		}
 	}
 	for index, group := range groups {

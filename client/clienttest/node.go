@@ -37,6 +37,8 @@ type Node struct {
 	Advice atomic.Pointer[pb.ResultBatch]
 	// LeaderVersion is sent with all results.
 	LeaderVersion atomic.Uint32
+	// ClusterVersion answers the SDK's version check. 0 means the latest.
+	ClusterVersion atomic.Uint32
 
 	address     string
 	server      *grpc.Server
@@ -128,7 +130,7 @@ func (n *Node) serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerI
 		return nil, err
 	}
 	if len(metadata.ValueFromIncomingContext(ctx, version.CheckHeader)) > 0 {
-		return &pb.NodeStatus{Name: n.Name, Version: &pb.NodeVersion{ClusterVersion: version.Latest}}, nil
+		return &pb.NodeStatus{Name: n.Name, Version: &pb.NodeVersion{ClusterVersion: cmp.Or(n.ClusterVersion.Load(), version.Latest)}}, nil
 	}
 	if n.HandleUnary == nil {
 		return fallback(ctx, request)

@@ -5,3 +5,4 @@
 - **Cause.** That release discards unknown protobuf fields, and only new nodes had a check. The SDK even retried past their errors until it reached the old node.
 - **Fix.** The SDK holds such a request back until one status has shown cluster version 4, which costs a client one extra call. An unfreeze without `freeze_id` is sent earlier only if its ID is already decided. A released node cannot be changed, so a generated gRPC client must still wait itself. A model that did not write the fix then found two new bugs: waiting reads could take the slot of that status (`version-check-blocks-unfreeze`), and `Close` did not wait for a request that was held back (`sdk-callback-after-close`). A node now answers the check from its configuration, and `Close` waits.
 - **Test.** `TestRequestsOfVersion4WaitForThatVersion`, `TestVersionCheckNeedsNoSlot` and `TestCloseCompletesAnOperationThatWaitsForTheVersion`.
+- **It returned in version 6.** That check was deleted with the support for nodes below version 5, and `match_any_region` was added later. A model then ran the script with `74d0812` as the old release: the new CLI's `--match-any-region` paid one deposit in both regions, and no `duplicate` change followed. Checking the answer, as for `durability`, comes after the second payment. So the SDK keeps such an operation in its retry queue until a status has shown version 6, which costs a client that uses the option one call per region. The queue already handles deadlines, `Close` and failover, for which the first version needed its own code. Generated gRPC clients, and those for Java and TypeScript, which need version 6, have no such check. Tests: `TestMatchAnyRegionWaitsForVersion6` and `TestCloseCompletesAnOperationThatWaitsForVersion6`.

@@ -21,10 +21,32 @@ func (x *Operation) findRequestField(name protoreflect.Name) (protoreflect.Messa
 	return request, variant.Message().Fields().ByName(name)
 }
 
-// GetMatchAnyRegion reports whether the request in x has match_any_region.
+// GetMatchAnyRegion reports whether the request in x has match_any_region. The SDK calls it for every operation, so it uses no reflection.
 func (x *Operation) GetMatchAnyRegion() bool {
-	request, field := x.findRequestField("match_any_region")
-	return field != nil && request.Get(field).Bool()
+	switch request := x.GetRequest().(type) {
+	case *Operation_Transfer:
+		return request.Transfer.GetMatchAnyRegion()
+	case *Operation_CreateTransaction:
+		return request.CreateTransaction.GetMatchAnyRegion()
+	case *Operation_Deposit:
+		return request.Deposit.GetMatchAnyRegion()
+	case *Operation_Withdraw:
+		return request.Withdraw.GetMatchAnyRegion()
+	case *Operation_CreateHold:
+		return request.CreateHold.GetMatchAnyRegion()
+	case *Operation_AdjustHold:
+		return request.AdjustHold.GetMatchAnyRegion()
+	case *Operation_CaptureHold:
+		return request.CaptureHold.GetMatchAnyRegion()
+	case *Operation_VoidHold:
+		return request.VoidHold.GetMatchAnyRegion()
+	case *Operation_Refund:
+		return request.Refund.GetMatchAnyRegion()
+	case *Operation_GetPayment:
+		return request.GetPayment.GetMatchAnyRegion()
+	default:
+		return false
+	}
 }
 
 // SetMatchAnyRegion sets match_any_region in the request in x, and reports whether that has the field.
