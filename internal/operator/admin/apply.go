@@ -106,12 +106,17 @@ func (o *Operator) commitMembership(ctx context.Context, next *config.Cluster, r
 	err := o.waitUntil(ctx, func() (string, error) {
 		name := keptNames[attemptCount%len(keptNames)]
 		attemptCount++
-		callError := o.updateConfigurations(ctx, []string{name}, buildRequest)[name].err
+		isOutdated := false
+		callError := o.updateConfigurations(ctx, []string{name}, func(running *config.Cluster) *config.Cluster {
+			isOutdated = region < len(running.Regions) && running.Regions[region].Version+1 < changed.Version
+			return buildRequest(running)
+		})[name].err
 		if callError == nil {
 			return "", nil
 		}
 		err := fmt.Errorf("apply version %d of region %s on %s: %w", changed.Version, changed.Name, name, callError)
-		if isRejection(callError) {
+		// A node that has yet to receive the previous version rejects this one, as it would a concurrent change.
+		if isRejection(callError) && !isOutdated {
 			return "", err
 		}
 		return err.Error(), nil

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client/clienttest"
@@ -130,4 +132,36 @@ func TestConfigurationIsExchangedOverASlowLink(t *testing.T) {
 	require.NoError(t, operator.Apply(t.Context(), operator.Cluster.NewSuccessor()))
 	require.Equal(t, []string{"us-3"}, operator.UnconfirmedNodes)
 	require.Less(t, time.Since(startTime), maxTransferTimeout/2, "the silent node gets no second attempt")
+}
+
+func TestANodeThatLacksThePreviousMembershipRejectsNoChange(t *testing.T) {
+	outdated := configtest.NewCluster(1, 3, 3, "us")
+	current := outdated.NewRegionSuccessor(0)
+	current.Regions[0].Nodes = append(current.Regions[0].Nodes, config.Node{Name: "us-4", Zone: "a", State: config.NodeRemoved})
+	var committed atomic.Pointer[config.Cluster]
+	nodes := []*clienttest.Node{{Name: "us-1"}, {Name: "us-2"}, {Name: "us-3"}}
+	for index, running := range []*config.Cluster{outdated, current, current} {
+		nodes[index].HandleUnary = func(_ context.Context, request any) (any, error) {
+			running := cmp.Or(committed.Load(), running)
+			change, isChange := request.(*pb.Configuration)
+			if !isChange {
+				return &pb.Configuration{Content: string(running.Encode())}, nil
+			}
+			next, err := config.Parse([]byte(change.GetContent()))
+			if err == nil {
+				_, err = running.CheckRequest(next, 0)
+			}
+			if err != nil {
+				return nil, status.Error(codes.FailedPrecondition, err.Error())
+			}
+			committed.Store(next)
+			return new(pb.ApplyConfigurationResponse), nil
+		}
+	}
+	operator, err := Connect(t.Context(), clienttest.StartNodes(t, "us", nodes...), log.New(io.Discard, "", 0))
+	require.NoError(t, err)
+	next := operator.Cluster.NewRegionSuccessor(0)
+	next.Regions[0].Nodes = append(next.Regions[0].Nodes, config.Node{Name: "us-5", Zone: "a", State: config.NodeRemoved})
+	require.NoError(t, operator.Apply(t.Context(), next))
+	require.Equal(t, outdated.Regions[0].Version+2, committed.Load().Regions[0].Version)
 }
