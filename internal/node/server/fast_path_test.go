@@ -7,6 +7,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/annotation"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -15,6 +16,18 @@ func TestEverySpellingOfABodyIDIsComparedWithThePath(t *testing.T) {
 	for _, name := range []string{"account_id", "accountId", `\u0061ccount_id`, "hold_id", "holdId"} {
 		_, body := f.sendHTTP(t, "POST /v1/accounts/us.a/holds/us.h/voids", `{"`+name+`":"us.other"}`)
 		require.Contains(t, body, "the path names", name)
+	}
+}
+
+func TestAnAccountHasNoEmptyShareOfARegionThatIsNoMember(t *testing.T) {
+	for _, state := range []config.RegionState{config.RegionJoining, config.RegionAborted, config.RegionRetired} {
+		cluster := newTestCluster()
+		cluster.Regions[1].Lifecycle.State = state
+		renderRights := func(shares ...string) map[string]string {
+			return NewConverter(cluster, 0).fillAccount(&wire.AccountState{Shares: shares}, new(pb.Account)).Rights
+		}
+		require.Equal(t, map[string]string{"us": "0"}, renderRights("0", "0"), state)
+		require.Equal(t, map[string]string{"us": "1", "eu": "2"}, renderRights("1", "2"), state)
 	}
 }
 

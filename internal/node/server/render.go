@@ -72,8 +72,12 @@ func (c *Converter) fillAccount(state *wire.AccountState, account *pb.Account) *
 	if clear(rights); rights == nil {
 		rights = make(map[string]string, len(state.Shares))
 	}
-	for region, share := range state.Shares {
-		rights[c.getRunningCluster().Regions[region].Name] = share
+	regions := c.getRunningCluster().Regions
+	for index, share := range state.Shares {
+		// A replica that lags behind this node's configuration may still have a share of a retired region, without which the sum would be wrong.
+		if region := &regions[index]; share != "0" || region.Lifecycle.State.IsMember() {
+			rights[region.Name] = share
+		}
 	}
 	reference, metadata := annotation.Decode(state.Annotation)
 	*account = pb.Account{
