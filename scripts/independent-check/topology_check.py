@@ -111,7 +111,7 @@ def check_availability(history: TopologyHistory) -> None:
         if overlaps(call, failovers, call["region"]) or overlaps(call, history.retirements, owner, *["eu"] * (owner == "ap")):
             continue
         # docs/membership.md compares the first step of an addition to a rolling restart.
-        if call["status"] == 503 and "reopening its replicas" in call["response"]["message"]:
+        if call["status"] == 503 and "reopening its replicas" in call["response"].get("message", ""):
             feature_counts["deposits that a reopening node rejected"] += 1
             continue
         require("local_write_available", call["status"] == 200, call)
@@ -167,7 +167,7 @@ def list_certain_faults(history: TopologyHistory, action: str, end_action: str) 
 
 
 def check_routes(history: TopologyHistory) -> None:
-    """The coordinator's leader computes the routes, so a fault of a node with replicas may delay them."""
+    """A client refreshes its routes at a gateway. Another node only names gateways to start with."""
     gateways = {call["node"] for call in history.calls if is_gateway(call["node"])}
     failures = [Interval(start + ROUTE_REMOVAL_SECONDS, end, node) for action, end_action in (("kill", "start"), ("pause", "resume"))
                 for start, end, node in list_certain_faults(history, action, end_action) if is_gateway(node)]
@@ -179,7 +179,7 @@ def check_routes(history: TopologyHistory) -> None:
         if not overlaps(call, disturbances + history.retirements, call["region"]):
             require("routes_exist", bool(routes), call)
         for start, end, node in failures:
-            if get_region(node) == call["region"] and start < call["start"] and call["end"] < end:
+            if is_gateway(call["node"]) and get_region(node) == call["region"] and start < call["start"] and call["end"] < end:
                 require("route_omits_failed_gateway", node not in routes, node, call["start"] - start + ROUTE_REMOVAL_SECONDS, call)
                 feature_counts["routes after a gateway's failure"] += 1
         feature_counts["routes with the added gateway"] += any(fault.target in routes for fault in history.list_events("add_gateway"))
@@ -272,7 +272,7 @@ def check_regions(history: TopologyHistory) -> None:
     for call in history.select_calls("account", "snapshot", "balances", "session_read"):
         retired = {region for _, end, region in history.retirements if end < call["start"]}
         for account in call["response"].get("accounts", [call["response"]]) if retired else []:
-            require("retired_region_has_no_rights", all(account["rights"].get(region, "0") == "0" for region in retired), call["region"], call["start"], account)
+            require("retired_region_has_no_rights", retired.isdisjoint(account["rights"]), call["region"], call["start"], account)
     for write in history.confirmed:
         if write["kind"] in ("refunds", "captures"):
             original = history.writes[write["body"].get("payment_id") or write["parts"][3]]

@@ -86,12 +86,17 @@ class TopologyClients(RegionClients):
             self.session.send_request(region, "status", label="status", node=node, reduce_response=summarize_status)
 
     def refresh_routes(self) -> None:
-        call = self.session.send_request(self.region, f"gateway-routes?client_id={self.client_id}", label="routes")
-        if call["status"] == 200:
-            self.session.routes[call["region"]] = call["response"]["gateways"]
+        """Asks a listed gateway, and any node at the start and after a failure."""
+        region = self.session.resolve_region(self.region)
+        nodes = [node for node in self.session.nodes_by_region[region] if node["name"] in self.session.routes.get(region, [])]
+        call = self.session.send_request(region, f"gateway-routes?client_id={self.client_id}", label="routes", node=random.choice(nodes) if nodes else None)
+        self.session.routes[call["region"]] = call["response"].get("gateways", [])
 
     def read_other_routes(self) -> None:
-        self.session.send_request(self.region, f"gateway-routes?client_id={random.getrandbits(63)}", label="routes")
+        region = self.session.resolve_region(self.region)
+        nodes = self.session.nodes_by_region[region]
+        self.session.send_request(region, f"gateway-routes?client_id={random.getrandbits(63)}", label="routes",
+                                  node=random.choice([node for node in nodes if node.get("gateway")] or nodes))
 
     def deposit_on_any_shard(self) -> None:
         self.send_write(self.accounts[f"bulk{random.randrange(1, BULK_ACCOUNT_COUNT)}"], "deposits", amount=1)
@@ -196,7 +201,7 @@ class TopologyClients(RegionClients):
         self.partition_cursors[index] = read_partition_page(self.session, self.region, index, self.partition_cursors[index])[0]
 
     def list_clients(self) -> list[tuple[Callable[[], None], float]]:
-        return [(self.refresh_routes, 1), (self.read_other_routes, 0.2), (self.deposit_on_any_shard, 0.04), (self.pay_tip, 0.05), (self.poll_tips, 0.03),
+        return [(self.refresh_routes, 1), *[(self.read_other_routes, 0.3)] * 3, (self.deposit_on_any_shard, 0.04), (self.pay_tip, 0.05), (self.poll_tips, 0.03),
                 *[(partial(self.act_as_user, user), 0.02) for user in range(USER_COUNT)], (self.read_without_token, 0.04), (self.read_with_old_token, 0.3),
                 (self.refund_old_payment, 0.4), *[(self.pay_imported_account, 0.04)] * 2, (self.pay_new_account, 3),
                 *[(partial(self.read_list_page, kind), 0.4) for kind in OPEN_LIST_COUNTS],

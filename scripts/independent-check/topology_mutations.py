@@ -69,7 +69,7 @@ def list_mutations(history: TopologyHistory) -> list[Mutation]:
         Mutation("feed_final_time", partition_page, "response.changes.0.time", "2020-01-01T00:00:00Z"),
         Mutation("partition_exactly_once", partition_page, "response.changes", repeat_first),
         Mutation("partition_exactly_once", ordered_page, "response.changes", lambda changes: changes[::-1]),
-        Mutation("retired_region_has_no_rights", find_read("session_read"), "response.rights", lambda rights: rights | {"ap": "1"}),
+        Mutation("retired_region_has_no_rights", find_read("session_read"), "response.rights", lambda rights: rights | {"ap": "0"}),
     ]
 
 

@@ -122,29 +122,54 @@ def run_split_scenario(operator: Operator, _: Callable[[str], None]) -> None:
         operator.run_command("split-shards", "--shards", "8")
 
 
-def run_region_scenario(operator: Operator, start_clients: Callable[[str], None]) -> None:
+def interrupt_in_state(operator: Operator, states: tuple[str, ...], command: str, region: str, *flags: str) -> None:
+    operator.run_command(command, region, *flags, should_interrupt=lambda: operator.read_status("us", "us-1").get("region_states", {}).get(region) in states)
+
+
+def add_region(operator: Operator) -> None:
     with operator.inject_random_faults("us", "eu", "ap", isolated_regions=("ap",)):
         operator.run_command("add-region", "me", "--prepare-only")
         operator.run_command("add-region", "me", "--abort")
-        with operator.log_event("addition", "me"):
-            operator.run_interrupted(5, "add-region", "me")
-    start_clients("me")
+        operator.run_interrupted(5, "add-region", "me", "--prepare-only")
+    with operator.log_event("addition", "me"):
+        operator.inject_fault("wipe", 0.5, "me-2")
+        interrupt_in_state(operator, ("member",), "add-region", "me")
+        with operator.hold_fault("isolate", operator.rng.choice(["me", "us"])):
+            operator.inject_fault("kill", 3, "me-1")
+        operator.run_interrupted(2, "add-region", "me")
     operator.run_command("add-region", "me")
+
+
+def retire_regions(operator: Operator) -> None:
+    """Retires ap into eu, and then eu into me. The dev cluster stops the nodes of a retired region, so they fail only before the last step."""
     with operator.inject_random_faults("us", "eu", "ap", "me", isolated_regions=("ap", "me")):
         time.sleep(6)
-        with operator.log_event("drain", "ap"):
-            operator.run_command("retire-region", "ap", "--successor", "eu", "--prepare-only")
-            operator.run_command("retire-region", "ap", "--abort")
+        operator.run_command("retire-region", "ap", "--successor", "eu", "--prepare-only")
+        time.sleep(6)
+        operator.run_command("retire-region", "ap", "--abort")
         time.sleep(3)
-    # The dev cluster stops the retired region's nodes, so only the others fail from here on.
     with operator.inject_random_faults("us", "eu", "me", isolated_regions=("eu", "us")), operator.log_event("retirement", "ap"):
         operator.run_interrupted(8, "retire-region", "ap", "--successor", "eu")
     operator.run_command("retire-region", "ap", "--successor", "eu")
     time.sleep(8)
     with operator.log_event("retirement", "eu"):
+        interrupt_in_state(operator, ("stopping", "sealed"), "retire-region", "eu", "--successor", "me")
+        with operator.hold_fault("isolate", operator.rng.choice(["eu", "me", "us"])):
+            operator.inject_fault("wipe", 1, "eu-2")
+            operator.inject_fault("kill", 2, "eu-1", "me-1")
         operator.run_command("retire-region", "eu", "--successor", "me")
-    with operator.inject_random_faults("us", "me", isolated_regions=("me",)):
-        time.sleep(8)
+
+
+def run_region_scenario(operator: Operator, start_clients: Callable[[str], None]) -> None:
+    """The last step splits shards that have the IDs of two retired regions."""
+    add_region(operator)
+    start_clients("me")
+    retire_regions(operator)
+    for region, (number, zone) in itertools.product(("us", "me"), ((5, "b"), (6, "c"))):
+        operator.run_command("add", f"{region}-{number}", "--region", region, "--zone", f"{region}-{zone}", "--no-rebalance")
+    with operator.inject_random_faults("us", "me", isolated_regions=("me",)), operator.log_event("split", "4"):
+        operator.run_command("split-shards", "--shards", "4")
+        time.sleep(5)
 
 
 SCENARIOS = {
