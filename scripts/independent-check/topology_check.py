@@ -24,7 +24,7 @@ SESSION_LAG_SECONDS = 1
 ROUTE_REMOVAL_SECONDS = 3
 SPLIT_PAUSE_SECONDS = 1
 MAX_SHARD_ELEMENT_COUNT = 8
-COMMON_FEATURES = ["user reads in another region than the last write", "user reads with a merged token", "user reads with a shortened token",
+COMMON_FEATURES = ["user reads in another region than the last write", "user reads with a merged token", "user reads with an element of a whole region",
                    "polls in another region than the last", "writes through a gateway", "final lists of accounts"]
 CARRIED_ITEMS = ["tokens", "retries", "refunds", "partition cursors", "entries lists", "statement lists"]
 # Each must have occurred, or a rule would hold vacuously.
@@ -55,7 +55,7 @@ def check_session_reads(history: TopologyHistory) -> None:
             require("session_token", int(call["response"]["balance"]) == expected, expected, call)
             elements = parse_token(call["sent_token"])
             feature_counts["user reads with a merged token"] += len(elements) > 1
-            feature_counts["user reads with a shortened token"] += any(not element.get("n") for element in elements)
+            feature_counts["user reads with an element of a whole region"] += any(not element.get("n") for element in elements)
     for account in (account for account in history.postings if "-wallet" in account):
         calls = sorted([call for call in history.select_calls("user_read") if get_account(call) == account]
                        + [write for write, _ in history.postings[account]], key=lambda call: call["start"])
