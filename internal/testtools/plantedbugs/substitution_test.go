@@ -34,3 +34,20 @@ func TestEverySubstitutionAppliesOnce(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) { require.NotEmpty(t, applySubstitutions(t, bug)) })
 	}
 }
+
+// A test that has been renamed would catch none of its bugs, which only the full run shows.
+func TestEveryNamedTestExists(t *testing.T) {
+	tests := slices.Collect(maps.Keys(unitBugs))
+	for name := range linkBugs {
+		tests = append(tests, unitTest{"testtools/sim", name})
+	}
+	for _, test := range tests {
+		paths, err := filepath.Glob(filepath.Join("../..", test.directory, "*_test.go"))
+		require.NoError(t, err)
+		require.True(t, slices.ContainsFunc(paths, func(path string) bool {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			return strings.Contains(string(content), "func "+test.name+"(")
+		}), "%s has no %s", test.directory, test.name)
+	}
+}

@@ -45,8 +45,8 @@ var unitBugs = map[unitTest][]plantedBug{
 		{"pace_allows_no_burst", "", []substitution{{"../client/advice.go", "-(timing.GatewayBurstSize-1)*interval", "0*timing.GatewayBurstSize"}}},
 		{"pace_allows_a_long_burst", "", []substitution{{"../client/advice.go", "-(timing.GatewayBurstSize-1)*interval", "-100*timing.GatewayBurstSize*interval"}}},
 	},
-	{"../client", "TestOnlyDefaultReadsOfConcurrentCallersWaitForAWrite"}: {
-		{"write_waits_behind_a_read", "", []substitution{{readDelayFile, "return !next.operation.isDefaultRead", "return false"}}},
+	{"../client", "TestOnlyAccountReadsOfConcurrentCallersWaitForAWrite"}: {
+		{"write_waits_behind_a_read", "", []substitution{{readDelayFile, "range reads {", "range reads[:1] {"}}},
 		{"sequential_read_waits", "", []substitution{{readDelayFile, " || time.Since(n.overlapTime) > concurrencyPeriod", ""}}},
 		{"full_read_batch_waits", "", []substitution{{readDelayFile, " || len(reads) >= timing.FullReadBatchSize", ""}}},
 	},
@@ -54,10 +54,10 @@ var unitBugs = map[unitTest][]plantedBug{
 		{"read_result_waits_from_last_message", "", []substitution{{answersFile, "if a.IsGateway && a.BatchInterval > 0 {", "if false {"}}},
 	},
 	{"core/pace", "TestUrgentResultsDependOnTheRole"}: {
-		{"gateway_delays_lookups", "", []substitution{{answersFile, "a.BatchInterval > 0 && !IsDefaultRead(request)", "a.BatchInterval > 0 && request.IsWrite()"}}},
+		{"gateway_delays_lookups", "", []substitution{{answersFile, "timing.GetGatewayReadDelay(GetReadKind(request), a.BatchInterval) == 0", "request.IsWrite()"}}},
 	},
-	{"core/pace", "TestOnlyDefaultReadsOnALoadedGatewayAreDelayed"}: {
-		{"gateway_delays_session_reads", "", []substitution{{answersFile, " && request.Session == nil", ""}}},
+	{"core/pace", "TestOnlyAccountReadsOnALoadedGatewayAreDelayed"}: {
+		{"gateway_delays_session_reads", "", []substitution{{answersFile, "request.Session != nil || ", ""}}},
 		{"leader_delays_reads", "", []substitution{{answersFile, "if !p.state.IsGateway {", "if false {"}}},
 	},
 	{"node/httpio", "TestDelayedResponseJoinsTheNextOutput"}: {
