@@ -78,3 +78,61 @@ func TestLoadedPollerSleepsAndPollClientsTakesItsTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestInputTimeAdvancesOnlyAfterTheSocketIsDrained(t *testing.T) {
+	client, server := connectPairWith(t, adoptConnection)
+	readInput := func(bufferSize int) time.Time {
+		_, err := server.Read(make([]byte, bufferSize))
+		require.NoError(t, err)
+		return server.(InputTimer).GetInputTime()
+	}
+	for range 3 {
+		time.Sleep(time.Millisecond)
+		writeTime := time.Now()
+		_, err := client.Write(generateBytes(10))
+		require.NoError(t, err)
+		inputTime := readInput(4)
+		require.WithinRange(t, inputTime, writeTime, time.Now())
+		require.Equal(t, inputTime, readInput(4))
+		require.Equal(t, inputTime, readInput(4))
+	}
+}
+
+func TestEventsThatATurnLeavesKeepItsTime(t *testing.T) {
+	sockets, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(sockets)
+	poller := &turnPoller{sockets: sockets, connections: map[int32]*polledConnection{}}
+	signalConnection := func(c *polledConnection) {
+		c.unreadTime.Store(0)
+		_, err := unix.Write(c.descriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0})
+		require.NoError(t, err)
+	}
+	connections := make([]*polledConnection, 2*maxEventsPerTurn)
+	for index := range connections {
+		descriptor, err := unix.Eventfd(1, unix.EFD_CLOEXEC)
+		require.NoError(t, err)
+		defer unix.Close(descriptor)
+		connections[index] = &polledConnection{descriptor: descriptor}
+		require.NoError(t, poller.register(connections[index]))
+	}
+	first, last := connections[0], connections[len(connections)-1]
+	takeTurn := func(expectedCount int) {
+		time.Sleep(time.Millisecond)
+		require.Equal(t, expectedCount, poller.deliverEvents())
+	}
+	takeTurn(maxEventsPerTurn)
+	takeTurn(maxEventsPerTurn)
+	require.Equal(t, first.unreadTime.Load(), last.unreadTime.Load())
+
+	// An event that follows the second one of last has arrived after the second turn.
+	secondTurnTime := last.lastEventTime
+	signalConnection(last)
+	signalConnection(first)
+	takeTurn(2)
+	require.EqualValues(t, secondTurnTime, first.unreadTime.Load())
+
+	signalConnection(first)
+	takeTurn(1)
+	require.EqualValues(t, first.lastEventTime, first.unreadTime.Load())
+}
