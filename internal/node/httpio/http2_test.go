@@ -105,8 +105,12 @@ func TestTasksOfOneTurnShareOneWrite(t *testing.T) {
 		client.openStream("/manual", true)
 		requests = append(requests, <-f.requests)
 	}
-	isQueued := make(chan struct{})
-	requests[0].Schedule(taskFunc(func() { <-isQueued }))
+	isBlocked, isQueued := make(chan struct{}), make(chan struct{})
+	requests[0].Schedule(taskFunc(func() {
+		close(isBlocked)
+		<-isQueued
+	}))
+	<-isBlocked // Otherwise the responder could take some of the tasks with this one.
 	for _, request := range requests {
 		request.Schedule(taskFunc(func() { _ = request.Send(&Response{Status: http.StatusOK, Body: []byte{1}, IsLast: true}) }))
 	}
