@@ -25,3 +25,8 @@ So the queue was in the sockets, where nothing measured it, and the limit had on
 | That, except for a connection's first request in each turn | 46 and 24 of 60, and a goodput of 1,100 |
 | That, from when the backlog exceeds 200 ms | On a ninth of a core, 4,000 closed-loop callers got 3,000 rejections a second, and a p99 of 2.6 s instead of 0.6. |
 | **That, from 500 ms** | Those callers get no rejection. An overload's first one or two seconds are worse. |
+
+## The rule
+
+An HTTP/2 request is late if its connection has had unread input for over 30 ms, unless it is the first of that input. A backlog is standing after 500 ms in which over an eighth of the requests were late.
+From when a standing backlog exceeds 500 ms, and until it ends, the node rejects late payments and account reads on arrival. Only one-core nodes poll in turns, so the others have no such rule.
