@@ -58,13 +58,14 @@ func (p *payroll) sendTransfer(shard int) {
 	})
 }
 
-// runPayroll returns the share on time of the other clients' local payments, in all regions, and the payroll's rate.
-func runPayroll(t *testing.T, route string, outstandingCount int, hasSecondPayer bool) (onTimeShare, transfersPerSecond float64) {
-	const warmUp, duration = 400 * time.Millisecond, 600 * time.Millisecond
+const payrollWarmUp = 400 * time.Millisecond
+
+// startPayroll runs the other clients for payrollWarmUp, and then sends the payroll's first transfers.
+func startPayroll(t *testing.T, seed uint64, route string, outstandingCount int, hasSecondPayer bool) *payroll {
 	spec, err := workload.Load("retail")
 	require.NoError(t, err)
 	options := Options{
-		Seed: 1, Workload: spec, AccountCount: 1000, Rate: 1000, RegionCount: 2, NodeCount: 6, ShardCount: 2, IsSingleCore: true,
+		Seed: seed, Workload: spec, AccountCount: 1000, Rate: 1000, RegionCount: 2, NodeCount: 6, ShardCount: 2, IsSingleCore: true,
 		ChargesCPU: true, ClientCount: 2, RouteToLeaders: route != "gateway",
 	}
 	if route == "gateway" {
@@ -80,18 +81,47 @@ func runPayroll(t *testing.T, route string, outstandingCount int, hasSecondPayer
 	p.openEmployers()
 	p.loadStart = p.now
 	p.setProcessors(true)
-	p.runLoad(warmUp)
+	p.runLoad(payrollWarmUp)
 	for index := range outstandingCount {
 		p.sendTransfer(index % len(p.employerIDs))
 	}
-	p.runLoad(warmUp)
+	return p
+}
+
+// measureRate calls run for payrollWarmUp, and then for duration, in which it counts the payroll's confirmations. It ends the run.
+func (p *payroll) measureRate(run func(time.Duration), duration time.Duration) (transfersPerSecond float64) {
+	run(payrollWarmUp)
 	p.confirmedCount = 0
-	p.runLoad(duration)
+	run(duration)
 	p.client.isLoading, transfersPerSecond = false, float64(p.confirmedCount)/duration.Seconds()
 	p.finishRun()
-	onTimeShare = p.getOnTimeShare(func(sample *paymentSample) bool { return sample.sentAt >= 2*warmUp && !sample.isCrossRegion })
-	t.Logf("%d outstanding: %.3f on time, beside %.0f transfers/s", outstandingCount, onTimeShare, transfersPerSecond)
+	return transfersPerSecond
+}
+
+// measureBesideLoad returns the share on time of the other clients' local payments, in all regions, and the payroll's rate.
+func (p *payroll) measureBesideLoad(duration time.Duration) (onTimeShare, transfersPerSecond float64) {
+	transfersPerSecond = p.measureRate(p.runLoad, duration)
+	onTimeShare = p.getOnTimeShare(func(sample *paymentSample) bool { return sample.sentAt >= 2*payrollWarmUp && !sample.isCrossRegion })
+	p.t.Logf("%.3f on time, beside %.0f transfers/s", onTimeShare, transfersPerSecond)
 	return onTimeShare, transfersPerSecond
+}
+
+func runPayroll(t *testing.T, route string, outstandingCount int, hasSecondPayer bool) (onTimeShare, transfersPerSecond float64) {
+	return startPayroll(t, 1, route, outstandingCount, hasSecondPayer).measureBesideLoad(600 * time.Millisecond)
+}
+
+// TestMeasurePayroll reports the rates of journal/fair-admission.md, beside other clients and alone. A larger batch would be rejected, after
+// which this client, unlike the SDK, never sends more again.
+func TestMeasurePayroll(t *testing.T) {
+	skipWithoutHardCaseSeed(t)
+	const outstandingCount, duration = 8000, 2 * time.Second
+	for _, route := range []string{"leader", "gateway"} {
+		t.Run(route, func(t *testing.T) {
+			startPayroll(t, *hardCaseSeed, route, outstandingCount, false).measureBesideLoad(duration)
+			alone := startPayroll(t, *hardCaseSeed, route, outstandingCount, false)
+			t.Logf("alone: %.0f transfers/s", alone.measureRate(alone.runFor, duration))
+		})
+	}
 }
 
 func TestPayrollDelaysOnlyItself(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
-var hardCaseSeed = flag.Uint64("hard-case.seed", 0, "seed of TestMeasureMerchant and TestMeasureDryPayer, which 0 skips")
+var hardCaseSeed = flag.Uint64("hard-case.seed", 0, "seed of TestMeasureMerchant, TestMeasureDryPayer and TestMeasurePayroll, which 0 skips")
 
 // hardCaseWarmUp lets the routes and the pace of the clients settle.
 const hardCaseWarmUp = 3 * time.Second
