@@ -89,6 +89,17 @@ In `TestStallsDoNotShrinkTheWindowWithoutALightClient`, the leader's utilization
 | The window doubles while a light client is not yet confirmed | 0.94 on time through gateways, after one period at 1,024. |
 | The base latency starts at its first sample instead of 0 | It was suspected of that 0.94, and made no difference. It was dropped. |
 
+## The batch's own speed
+
+`TestMeasurePayroll -hard-case.seed` runs the simulated payroll of 8,000 for 2 s, beside the other clients and alone. Cells have seeds 1 to 3.
+
+| Route | The others on time | Batch beside them, thousands/s | Alone | Share of its speed (target 80%) |
+| --- | --- | --- | --- | --- |
+| At the leaders | 0.999, 0.999, **0.928** | 32, 33, 35 | 52, 55, 54 | 59 to 65% |
+| Through gateways | 0.995, 0.997, **0.982** | 45, 49, 47 | 68, 75, 66 | 66 to 71% |
+
+So the speed is **missed**, and in seed 3 the others' share too, which was not explained. The model cannot run a batch of 40,000: its client never recovers from a rejection, as the SDK does.
+
 ## What stands in the way
 
 - Beside light clients, a batch of 40,000 outstanding writes still waits 500 ms and is rejected, and its SDK then slows down more than the leader needs.

@@ -45,7 +45,8 @@ On a dev cluster of three regions with 10,000 accounts and 500 payments per seco
 - A region whose archive has [incomplete filters](bugs/successor-misses-old-archived-id.md) from below cluster version 5 is refused as a successor, and not repaired.
 - A region that is lost for good must be restored on temporary hosts before it can be retired.
 - The simulator has run 700 seeds, not the 10,000 that were asked for.
-- The pace of the drain is a constant, and has not been measured on one-core machines.
+- The pace of the drain is a constant, and has not been measured on real one-core machines. In the simulator's model of them, with three regions of one shard at 9,000/s, 42,554 grants in 12 s raised the local p99 from 14.5 to 15.0 ms, in one seed.
+  `on_time_share` fell from 0.991 to 0.820, since that run leaves the retiring region its clients, whose debits must borrow.
 
 ## The rules in full
 

@@ -62,7 +62,7 @@ The same command at a later commit, with 40,000 accounts. The gateways' rows hav
 | 17 gateways, 4, 18,000 | 62–64, 95–98 | 29, 51–52 | 0.996–0.998 | 0.996–0.999 |
 | 32 gateways, 32, 18,000, for 8 s | 101, 169 | 14, 55 | 0.940 | 0.957 |
 
-The late payments of the last row were not explained.
+The late payments of the last row were not explained. Its hub is also a shard's follower, and 74% busy.
 
 `TestMeasureMerchant -hard-case.seed` gives one region the busiest one's 18,000 payments/s, of which 600 go to the merchant that is read 100 times a second. Its target is 0.97.
 

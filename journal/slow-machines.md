@@ -133,9 +133,11 @@ minutes, so the wait before a copy grows with the shard's size. Replacing every 
 
 **The target of 0.98 in five regions is missed.** With `--regions 5 --rate 3000 --accounts 50000 --duration 90s --warm-up 24s`, seeds 1 to 4 had 0.982, 0.978, 0.967 and 0.979. Over 45 s, seed 3 had
 0.859 without moves, 0.968 with them, and 0.986 on healthy machines. So the target leaves 0.6 points for slow machines, and they cost 0.9. A group is late for about 10 s before its first move, and stays so if the one spare
-in each of its slow replicas' zones is slow too. More spares per zone, or taking a machine from a group with three healthy ones, were not tried. The full rate was not run: five seeds at 6,000/s for 140 s exhausted 60 GB.
+in each of its slow replicas' zones is slow too. Taking a machine from a group with three healthy ones was not tried. The full rate was not run: five seeds at 6,000/s for 140 s exhausted 60 GB.
 
 Those four runs had 11 timeouts in about a million payments. The six of seed 3 were debits of one account in two regions, and that seed also had six without any move.
+
+With the hub, the same seeds have 0.984, 0.981, 0.963 and 0.981. With six spares per region, by `--nodes 18`, they have 0.984, 0.984, 0.981 and 0.982. So a second spare per zone meets the target in all four, and one does in three.
 
 On a dev cluster whose three replicas of a shard were all stopped half of the time, the first move began after 8 s and the second after 20 s. Its 5 s windows had 0.65 to 0.78 until then, and at least 0.992 afterwards.
 With slow machines as the most frequent of all faults, and spares in every region, 110 seeds made 75 such moves, and passed.

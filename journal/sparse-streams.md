@@ -32,6 +32,26 @@ Each row adds one change to the one above.
 
 The price is 20 ms more for a default read on a loaded gateway. A sequential caller's reads, session reads and payment lookups now wait for no write, and their results and those of cross-region writes are sent at once. Session reads [later had to wait too](session-reads.md#a-loaded-gateway).
 
+## Thousands of clients
+
+A region should also serve 2,000 clients. Their streams carry 4.5 requests/s each, so a read finds no write to join. The one-core model ran the busiest region's load, with seed 1, or seeds 1 and 2:
+
+```sh
+escrowsim --workload peak --regions 1 --accounts 40000 --single-core --charge-cpu --faults= --duration 10s --warm-up 6s --skip-verification \
+  --shards 4 --nodes 12 --rate 18000 --gateways 17 --clients 2000
+```
+
+| `on_time_share` | 17 gateways | 21 | 24 | 28 | 34 |
+| --- | --- | --- | --- | --- | --- |
+| 200 clients | 0.996, 0.998 | | | | |
+| 500 | 0.978 | 0.990 | | | |
+| 1,000 | 0.264 | | 0.962 | 0.973 | |
+| 2,000 | **0.001, 0.044** | 0.877 | 0.932, 0.938 | 0.947, 0.953 | 0.941 |
+| 2,000, with handshakes that cost nothing | 0.229 | | | 1.000 | |
+
+So the gateways that serve 200 clients are overloaded by 1,000, which send a third more messages, and the sizing rule now depends on the number of clients. With enough gateways, the rest is lost to handshakes: changes of the
+routes opened 2,250 connections in that run, at 3 ms each. The model takes a handshake at once, where a node [admits it last](connection-overload.md#handshakes), so it may overstate that. No real machine has had 2,000 clients.
+
 ## What remains
 
 - Not built: a stream without its two goroutines. The gateway's CPU time and wake-ups equal those of unary calls already.
