@@ -246,15 +246,10 @@ func (o *additionOperator) waitUntilFinished() {
 }
 
 func (o *additionOperator) hasSeededHistory() bool {
-	for _, target := range o.s.regions[o.region].servers {
-		if target.process == nil {
-			continue
-		}
-		for _, state := range target.process.host.ListLedgers() {
-			for origin := range o.region {
-				if state.History.LacksSeededHistory(origin) {
-					return false
-				}
+	for _, state := range o.s.regions[o.region].listLedgers() {
+		for origin := range o.region {
+			if state.History.LacksSeededHistory(origin) {
+				return false
 			}
 		}
 	}

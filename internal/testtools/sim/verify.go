@@ -78,6 +78,9 @@ func (s *simulation) resolveOutcomes() *pb.Audit {
 
 // requireTimelyConvergence runs at the heal. If a majority of the clocks was ahead, holds expire only once the true time
 // reaches their dates. If one did, the limit for the history counts from that new posting, which changes no balance.
+//
+// A transaction that borrows can be decided seconds after its call has timed out, and no audits are equal before that. The limit then applies
+// to the balances and the history of all earlier postings, and again from that decision.
 func (s *simulation) requireTimelyConvergence() {
 	startTime, newestDate := s.now, time.Duration(0)
 	requireWithinLimit := func(subject string, endTime time.Duration) {
@@ -91,6 +94,8 @@ func (s *simulation) requireTimelyConvergence() {
 		}
 	}
 	s.client.waitForCalls()
+	answerTime, isReplicatedInTime := s.now, false
+	s.watchPostings(startTime+convergenceLimit, true, func(laggingShard string) { isReplicatedInTime = laggingShard == "" })
 	hasDatesAhead := newestDate > startTime+maxTimeError
 	if hasDatesAhead {
 		s.checker.WaitForEqualBalances(blockingCluster{s}, checker.VerifyOptions{})
@@ -102,6 +107,10 @@ func (s *simulation) requireTimelyConvergence() {
 	if hasDatesAhead && endTime-startTime > convergenceLimit {
 		startTime = max(startTime, min(newestDate, s.findLastLateExpiry(endTime)))
 		s.counters["sim_late_expiries"]++
+	}
+	if isReplicatedInTime && endTime-startTime > convergenceLimit {
+		startTime = max(startTime, s.findLastTransaction(answerTime, endTime))
+		s.counters["sim_late_transactions"]++
 	}
 	requireWithinLimit("regions", endTime)
 }
