@@ -98,7 +98,8 @@ In `TestStallsDoNotShrinkTheWindowWithoutALightClient`, the leader's utilization
 | At the leaders | 0.999, 0.999, **0.928** | 32, 33, 35 | 52, 55, 54 | 59 to 65% |
 | Through gateways | 0.995, 0.997, **0.982** | 45, 49, 47 | 68, 75, 66 | 66 to 71% |
 
-So the speed is **missed**, and in seed 3 the others' share too, which was not explained. The model cannot run a batch of 40,000: its client never recovers from a rejection, as the SDK does.
+So the speed is **missed**. At the leaders in seed 3, all late payments were within 0.7 s of a handover, probably because a new leader needs 300 ms to confirm a light client, and widens its window meanwhile.
+The model cannot run a batch of 40,000: its client never recovers from a rejection, as the SDK does.
 
 ## What stands in the way
 
