@@ -5329,7 +5329,7 @@ type ReplicaStatus struct {
 	CurrentChildReplicaCount uint32 `protobuf:"varint,200,opt,name=current_child_replica_count,json=currentChildReplicaCount,proto3" json:"current_child_replica_count,omitempty"`
 	// What a shard's leader lacks for the next step of the addition of a region. It is empty if that is nothing.
 	AdditionWaitCause string `protobuf:"bytes,210,opt,name=addition_wait_cause,json=additionWaitCause,proto3" json:"addition_wait_cause,omitempty"`
-	// The replica lacks history of another region, which it fetches after a partition.
+	// The replica lacks history of another region, which it fetches after a partition, or has staged a net change.
 	LacksHistory bool `protobuf:"varint,201,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
 	// Set on a leader while any region is being retired.
 	Retirement    *RetirementStatus `protobuf:"bytes,230,opt,name=retirement,proto3,oneof" json:"retirement,omitempty"`
@@ -7407,7 +7407,7 @@ type NodeStatus struct {
 	// If the node is a gateway that is withdrawn because it is slower than the region's others, the cause. It is then ready and
 	// answers every request, but is not serving.
 	WithdrawalCause string `protobuf:"bytes,170,opt,name=withdrawal_cause,json=withdrawalCause,proto3" json:"withdrawal_cause,omitempty"`
-	// The state of a split of the shards in this region: preparing, committed, or empty if none is pending.
+	// The state of a split of the shards in this region: preparing, locked, committed, or empty if none is pending.
 	SplitState string `protobuf:"bytes,200,opt,name=split_state,json=splitState,proto3" json:"split_state,omitempty"`
 	// The state of each region that is not open, by name: "preparing", "joining", "aborted", "member", "draining", "stopping",
 	// "sealed" or "retired".

@@ -67,6 +67,8 @@ type Region struct {
 	Nodes   []Node `json:"nodes"`
 	// ShardCount is the number of shards after the region's last finished split, or 0 before the first. It needs version.V6.
 	ShardCount int `json:"shard_count,omitempty"`
+	// IsSplitLocked is set from just before the commit of a split until its end. See Cluster.RefusesNetChanges.
+	IsSplitLocked bool `json:"is_split_locked,omitempty"`
 	// Groups is the placement of the shards, of their children while a split is pending, and then of the coordinator. It is empty until
 	// the first membership change.
 	Groups    []Group   `json:"groups,omitempty"`

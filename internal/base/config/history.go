@@ -158,6 +158,10 @@ func describeGroupChange(previous, next *Cluster, region int) string {
 		return "prepare a split"
 	case hadChildren && !hasChildren && previous.CountRegionShards(region) == next.CountRegionShards(region):
 		return "abort the split"
+	case hasChildren && next.Regions[region].IsSplitLocked && !previous.Regions[region].IsSplitLocked:
+		return "lock the split"
+	case hasChildren && !next.Regions[region].IsSplitLocked && previous.Regions[region].IsSplitLocked:
+		return "unlock the split"
 	default:
 		return "move replicas"
 	}

@@ -107,6 +107,9 @@ func (r *Region) hashMembership() uint64 {
 	if r.ShardCount > 0 {
 		values = append(values, r.ShardCount)
 	}
+	if r.IsSplitLocked {
+		values = append(values, SplitLocked)
+	}
 	for _, group := range r.Groups {
 		values = append(values, group)
 	}

@@ -10,11 +10,12 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// A split doubles the shards in three changes of the configuration (journal/split.md):
+// A split doubles the shards in four changes of the configuration (journal/split.md):
 //
 //  1. PlaceChildGroups, in each region, adds the groups of the children. RemoveChildGroups undoes that.
-//  2. CommitSplit raises Cluster.ShardCount. That cannot be undone, and each region then splits without any other.
-//  3. FinishSplit, by each region's coordinator, raises Region.ShardCount.
+//  2. Region.IsSplitLocked, in each region, keeps it from adopting a net change, whose totals two halves could not divide.
+//  3. CommitSplit raises Cluster.ShardCount. That cannot be undone, and each region then splits without any other.
+//  4. FinishSplit, by each region's coordinator, raises Region.ShardCount.
 
 // SplitState is the step of a split that a region has reached.
 type SplitState string
@@ -23,6 +24,8 @@ type SplitState string
 const (
 	// SplitPreparing means that the children copy their parents, and that the split can be aborted.
 	SplitPreparing SplitState = "preparing"
+	// SplitLocked is SplitPreparing just before the commit. See RefusesNetChanges.
+	SplitLocked SplitState = "locked"
 	// SplitCommitted means that the region splits as soon as all its children have caught up.
 	SplitCommitted SplitState = "committed"
 )
@@ -43,10 +46,18 @@ func (c *Cluster) GetSplitState(region int) SplitState {
 	case !c.HasRunningNodes(region):
 	case c.CountRegionShards(region) < c.ShardCount:
 		return SplitCommitted
+	case c.Regions[region].IsSplitLocked:
+		return SplitLocked
 	case c.HasChildGroups(region):
 		return SplitPreparing
 	}
 	return ""
+}
+
+// RefusesNetChanges reports whether a region that has shardCount shards is about to split, and so catches up only with plain records.
+// A history that is complete then stays so. After its split, the region has another count, also if c does not say so yet.
+func (c *Cluster) RefusesNetChanges(region, shardCount int) bool {
+	return shardCount == c.CountRegionShards(region) && (c.Regions[region].IsSplitLocked || shardCount < c.ShardCount)
 }
 
 // ErrGroupMoving is wrapped by the error of PlaceChildGroups while a replica moves, which the coordinator may have started and will then finish.
@@ -117,6 +128,7 @@ func (c *Cluster) addChildGroups(regionIndex int, mayShareNodes bool) bool {
 func (c *Cluster) RemoveChildGroups(region int) {
 	groups := c.Regions[region].Groups
 	c.Regions[region].Groups = slices.Concat(groups[:c.CountRegionShards(region)], groups[len(groups)-1:])
+	c.Regions[region].IsSplitLocked = false
 }
 
 // CommitSplit modifies a result of NewSuccessor: it raises ShardCount to shardCount, for which every region has placed the children.
@@ -128,7 +140,7 @@ func (c *Cluster) CommitSplit(shardCount int) {
 
 // FinishSplit modifies a result of NewRegionSuccessor: it records that the children of a region serve their accounts.
 func (c *Cluster) FinishSplit(region int) {
-	c.Regions[region].ShardCount = c.GetGroupTable(region).ShardGroupCount
+	c.Regions[region].ShardCount, c.Regions[region].IsSplitLocked = c.GetGroupTable(region).ShardGroupCount, false
 	c.CommitSplit(c.Regions[region].ShardCount)
 }
 
@@ -151,6 +163,9 @@ func (c *Cluster) validateShardGroups(region *Region) error {
 	if count := len(region.Groups); count != 2*shards.Count+1 {
 		if count != shards.Count+1 && (count != 0 || region.ShardCount != 0) {
 			return fmt.Errorf("groups has %d entries, expected none or shard_count + 1 = %d", count, shards.Count+1)
+		}
+		if region.IsSplitLocked {
+			return errors.New("is_split_locked is set, but no split is pending")
 		}
 		return nil
 	}

@@ -60,6 +60,30 @@ func TestOnlyAnUncommittedSplitIsAborted(t *testing.T) {
 	require.True(t, placeChildGroups(t, merged).HasChildGroups(0))
 }
 
+func lockSplit(cluster *config.Cluster) *config.Cluster {
+	locked := cluster.NewRegionSuccessor(0)
+	locked.Regions[0].IsSplitLocked = true
+	return locked
+}
+
+func TestRegionRefusesNetChangesFromItsLockUntilItsSplit(t *testing.T) {
+	initial := configtest.NewCluster(2, 6, 3, "us")
+	require.ErrorContains(t, lockSplit(initial).Validate(), "no split is pending")
+	prepared := placeChildGroups(t, initial)
+	require.False(t, prepared.RefusesNetChanges(0, 2))
+	locked := lockSplit(prepared)
+	require.Equal(t, config.SplitLocked, prepared.Merge(locked).GetSplitState(0))
+	for _, cluster := range []*config.Cluster{locked, commitSplit(locked), commitSplit(prepared)} {
+		require.True(t, cluster.RefusesNetChanges(0, 2))
+		require.False(t, cluster.RefusesNetChanges(0, 4))
+	}
+	aborted, finished := locked.NewRegionSuccessor(0), commitSplit(locked).NewRegionSuccessor(0)
+	aborted.RemoveChildGroups(0)
+	finished.FinishSplit(0)
+	require.False(t, aborted.RefusesNetChanges(0, 2))
+	require.False(t, finished.RefusesNetChanges(0, 4))
+}
+
 func TestEditCannotSplit(t *testing.T) {
 	cluster := configtest.NewCluster(2, 6, 3, "us")
 	require.ErrorContains(t, cluster.CheckEdit(commitSplit(cluster)), "split-shards")
@@ -68,7 +92,7 @@ func TestEditCannotSplit(t *testing.T) {
 func TestRestoreEndsAPendingSplit(t *testing.T) {
 	initial := configtest.NewCluster(2, 6, 3, "us")
 	prepared := placeChildGroups(t, initial)
-	for _, cluster := range []*config.Cluster{prepared, commitSplit(prepared), commitSplit(configtest.NewCluster(2, 3, 3, "us"))} {
+	for _, cluster := range []*config.Cluster{prepared, lockSplit(prepared), commitSplit(lockSplit(prepared)), commitSplit(configtest.NewCluster(2, 3, 3, "us"))} {
 		restored := cluster.NewSuccessor()
 		restored.MarkRestored(0)
 		require.NoError(t, restored.Validate())
@@ -84,6 +108,7 @@ func TestHistoryNamesTheStepsOfASplit(t *testing.T) {
 	aborted.RemoveChildGroups(0)
 	for expected, step := range map[string][2]*config.Cluster{
 		"prepare a split": {initial, prepared}, "abort the split": {prepared, aborted}, "commit the split into 2 shards": {prepared, commitSplit(prepared)},
+		": lock the split": {prepared, lockSplit(prepared)},
 	} {
 		changes := config.ListChanges(step[0], step[1], "admin", time.Time{})
 		require.Len(t, changes, 1, expected)

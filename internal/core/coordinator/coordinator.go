@@ -198,6 +198,7 @@ func (c *Replica) Flush() {
 		return
 	}
 	leader.reported, leader.planner.PacesBacklog = false, c.turn.Now < leader.pacingEnd
+	leader.planner.RefusesNetChanges = c.refusesNetChanges()
 	lifecycle := c.turn.Lifecycles[c.turn.Region]
 	if next, due := leader.planner.PlanCut(c.GetLatest(), elapsed >= idleCutInterval || lifecycle.State == config.RegionSealed); due {
 		entry := next.Encode(c.turn.RegionCount)

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -50,6 +51,13 @@ func (c *Replica) ObserveShardCount() {
 // HasFinishedSplit reports whether all shards of the node's count have reported for a cut, although the membership has fewer.
 func (c *Replica) HasFinishedSplit() bool {
 	return c.GetShardCount() > c.turn.Cluster.CountRegionShards(c.turn.Region) && c.GetPausedShardCount() == 0
+}
+
+// refusesNetChanges is also true while the node has yet to adopt a membership of the log, which may be the lock.
+func (c *Replica) refusesNetChanges() bool {
+	cluster, region := c.turn.Cluster, c.turn.Region
+	return cluster.RefusesNetChanges(region, c.turn.ShardCount) ||
+		cluster.GetSplitState(region) == config.SplitPreparing && c.GetMembership().GetVersion() > cluster.Regions[region].Version
 }
 
 // continueSplit proposes the next step of a committed split, and reports whether no ordinary cut may be proposed now.

@@ -45,7 +45,9 @@ type progress struct {
 type Planner struct {
 	// PacesBacklog divides the remote postings that a change of leader has held up among several cuts.
 	PacesBacklog bool
-	backlogStep  Timestamp
+	// RefusesNetChanges discards every staged net change instead of adopting it.
+	RefusesNetChanges bool
+	backlogStep       Timestamp
 
 	region int
 	shards []progress
@@ -114,6 +116,11 @@ func (s *progress) raiseNetChangeEpoch(epoch uint64) {
 	}
 }
 
+// hasReportedNetChange also counts one that a cut of this epoch has adopted.
+func hasReportedNetChange(shard progress) bool {
+	return slices.ContainsFunc(shard.stagedNetChanges, func(netChange *wire.StagedNetChangeReport) bool { return netChange != nil })
+}
+
 // getMarker returns the last marker of origin that the shard can apply, with a staged net change if it has one.
 func (s *progress) getMarker(origin int) *wire.Cut {
 	if marker := s.stagedNetChanges[origin].GetMarker(); marker.GetNumber() > s.markers[origin].GetNumber() {
@@ -147,7 +154,12 @@ func (p *Planner) PlanCut(previous Cut, force bool) (Cut, bool) {
 		clear(p.candidates)
 	}
 	next := Cut{Number: previous.Number + 1, Clock: max(previous.Clock, p.clock), NetChangeEpoch: previous.NetChangeEpoch}
-	if next.Vector = p.adoptReceivedCuts(&previous.Vector); discards {
+	if p.RefusesNetChanges && slices.ContainsFunc(p.shards, hasReportedNetChange) {
+		next.Vector, discards = previous.Vector, true
+	} else {
+		next.Vector = p.adoptReceivedCuts(&previous.Vector)
+	}
+	if discards {
 		force = true
 		next.NetChangeEpoch++
 	}

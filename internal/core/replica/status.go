@@ -96,7 +96,7 @@ func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
 	} else {
 		status.CutNumber, status.AccountCount = h.shards[group].History.GetCut().Number, uint64(h.shards[group].Accounts.CountAccounts())
 		status.CurrentChildReplicaCount = uint32(running.CountCurrentChildren())
-		_, status.LacksHistory = h.shards[group].History.FindIncompleteOrigin()
+		status.LacksHistory = h.shards[group].History.MayLackHistory()
 		status.UnreplayedPaymentCount = h.shards[group].Restores.CountUnreplayedPayments()
 		status.HasUnreplayedWrites = h.shards[group].Restores.HasUnreplayedWrites()
 		status.Retirement = h.shards[group].GetRetirementStatus()

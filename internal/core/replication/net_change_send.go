@@ -37,7 +37,7 @@ type outgoingNetChange struct {
 func (n *outgoingNetChange) isStarted() bool { return n.encoder != nil }
 
 // needsNetChange decides between a net change and plain records, for a subscriber. A stream that has started to
-// flow stays plain however far it lags, unless this shard lacks the records. A joining region gets no net change.
+// flow stays plain however far it lags, unless this shard lacks the records. A region that is joining, or about to split, gets no net change.
 func (r *Replicator) needsNetChange(peer, origin int) bool {
 	outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin)
 	if !r.links.IsMember(peer) {
@@ -54,6 +54,10 @@ func (r *Replicator) needsNetChange(peer, origin int) bool {
 	}
 	if r.isSuspended(peer, origin) {
 		outgoing.isFlowing = false
+		return false
+	}
+	if r.turn.Cluster.RefusesNetChanges(peer, r.turn.ShardCount) {
+		outgoing.netChange, outgoing.isFlowing = outgoingNetChange{}, true
 		return false
 	}
 	// Replacing a staged net change makes the peer's region discard and refetch those of every origin and shard.

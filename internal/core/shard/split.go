@@ -87,6 +87,9 @@ func (s *Replica) continueSplit() {
 // observeSplit follows the entry that has split the shard.
 func (s *Replica) observeSplit() {
 	s.turn.Counters["shard_splits"]++
+	if s.History.MayLackHistory() {
+		s.turn.Counters["shard_splits_without_history"]++
+	}
 	s.turn.Logger.Info("split a shard", "shard", s.shard, "shard_count", s.CountShards())
 	s.sums.Reset()
 	s.followerReads.dropReads()

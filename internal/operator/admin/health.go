@@ -60,7 +60,7 @@ func (c *HealthCheck) FindUnmetCondition(statuses map[string]*pb.NodeStatus) str
 	var unmetConditions []string
 	for index, group := range c.Cluster.GetGroups(c.Region) {
 		isChild := index >= c.Cluster.CountRegionShards(c.Region) && c.Cluster.GetGroupTable(c.Region).IsShardGroup(index)
-		if isChild && c.Cluster.GetSplitState(c.Region) == config.SplitPreparing {
+		if isChild && c.Cluster.GetSplitState(c.Region) != config.SplitCommitted {
 			continue // It has no accounts yet.
 		}
 		if isExempt := c.AllowsDraining && (region.HasDrainingTarget(group) || group.HasTargetOn(c.SilentNodes)); !isExempt {

@@ -136,7 +136,8 @@ func (p *RetirementPlanner) checkSuccessorArchive(view *retirementView) string {
 
 // findUnpreparedPeer returns a partition or a catch-up, which would prolong the stop, or a mirror that has yet to leave the region.
 func (p *RetirementPlanner) findUnpreparedPeer(view *retirementView) string {
-	for index, region := range view.cluster.Regions {
+	for _, index := range view.cluster.ListMemberRegions() {
+		region := &view.cluster.Regions[index]
 		if condition := findCatchUp(view.cluster, index, view.statuses[index]); condition != "" {
 			return condition
 		}

@@ -98,22 +98,39 @@ func FindUnmetCommitCondition(cluster *config.Cluster, region int, statuses map[
 	return cmp.Or(findCatchUp(cluster, region, statuses), findLaggingChildren(cluster, region, statuses))
 }
 
-// findCatchUp returns a region that a node of region does not reach, a shard that lacks history, or "".
+// findCatchUp returns a region that a node of region does not reach, or else FindMissingHistory.
 func findCatchUp(cluster *config.Cluster, region int, statuses map[string]*pb.NodeStatus) string {
 	for _, nodeName := range slices.Sorted(maps.Keys(statuses)) {
-		status := statuses[nodeName]
-		for _, peer := range status.GetPeers() {
+		for _, peer := range statuses[nodeName].GetPeers() {
 			if peer.GetLink() == link.Unreachable.String() {
 				return fmt.Sprintf("%s does not reach region %s", nodeName, peer.GetRegion())
 			}
 		}
-		for _, replica := range status.GetReplicas() {
-			if replica.GetRole() == "leader" && replica.GetLacksHistory() {
-				return fmt.Sprintf("%s of region %s is still fetching history after a partition", replica.GetGroup(), cluster.Regions[region].Name)
-			}
+	}
+	return FindMissingHistory(cluster, region, statuses)
+}
+
+// FindMissingHistory returns a shard of region that lacks history or has no leader in statuses, or "". If statuses follow the region's
+// lock, the result "" holds until its split.
+func FindMissingHistory(cluster *config.Cluster, region int, statuses map[string]*pb.NodeStatus) string {
+	for shard, leader := range selectShardLeaders(cluster, region, statuses, cluster.Regions[region].Restore.Version) {
+		if group := cluster.GetGroupTable(region).GetGroupName(shard); leader == nil {
+			return fmt.Sprintf("%s of region %s has no leader", group, cluster.Regions[region].Name)
+		} else if leader.GetLacksHistory() {
+			return fmt.Sprintf("%s of region %s is still fetching history after a partition", group, cluster.Regions[region].Name)
 		}
 	}
 	return ""
+}
+
+// PlanSplitLock returns the configuration that locks or unlocks the split of region, or nil if that would change nothing, or the split is committed.
+func PlanSplitLock(cluster *config.Cluster, region int, isLocked bool) *config.Cluster {
+	if state := cluster.GetSplitState(region); isLocked && state != config.SplitPreparing || !isLocked && state != config.SplitLocked {
+		return nil
+	}
+	next := cluster.NewRegionSuccessor(region)
+	next.Regions[region].IsSplitLocked = isLocked
+	return next
 }
 
 // findLaggingChildren returns how many replicas of a region's children have caught up, or "" if all have.
@@ -156,7 +173,7 @@ func (o *Operator) SplitShards(ctx context.Context, targetCount int, skipsCommit
 	}
 	if !isCommitted {
 		o.logger.Printf("[2/4] Copying each shard to the replicas of its child")
-		if err := o.waitUntil(ctx, func() (string, error) { return o.findUnmetCommitCondition(ctx, targetCount) }); err != nil || skipsCommit {
+		if err := o.waitUntil(ctx, func() (string, error) { return o.prepareCommit(ctx, targetCount, skipsCommit) }); err != nil || skipsCommit {
 			return err
 		}
 		o.logger.Printf("[3/4] Committing the split, which then cannot be aborted")
@@ -190,6 +207,37 @@ func (o *Operator) placeChildGroups(ctx context.Context, targetCount int) error 
 			}
 		}
 	})
+}
+
+// prepareCommit locks every region, unless skipsLock is set, and returns "". Or it returns an unmet condition, and leaves none locked, since a
+// locked region would catch up slowly after a partition.
+func (o *Operator) prepareCommit(ctx context.Context, targetCount int, skipsLock bool) (string, error) {
+	condition, err := o.findUnmetCommitCondition(ctx, targetCount)
+	if err == nil && condition == "" && !skipsLock {
+		err = o.setSplitLocks(ctx, true)
+		// A net change may have arrived between the first check and the lock.
+		for _, region := range o.Cluster.ListMemberRegions() {
+			if state := o.Cluster.GetSplitState(region); state == config.SplitLocked {
+				condition = cmp.Or(condition, FindMissingHistory(o.Cluster, region, o.FetchStatuses(ctx, region)))
+			} else if o.Cluster.ShardCount < targetCount {
+				condition = fmt.Sprintf("the split of region %s is not locked", o.Cluster.Regions[region].Name)
+			}
+		}
+	}
+	if err != nil || condition != "" || skipsLock {
+		err = errors.Join(err, o.setSplitLocks(ctx, false))
+	}
+	return condition, err
+}
+
+// setSplitLocks stops at the first failure to lock, but tries to unlock every region.
+func (o *Operator) setSplitLocks(ctx context.Context, isLocked bool) (err error) {
+	for _, region := range o.Cluster.ListMemberRegions() {
+		if next := PlanSplitLock(o.Cluster, region, isLocked); next != nil && (err == nil || !isLocked) {
+			err = errors.Join(err, o.Apply(ctx, next))
+		}
+	}
+	return err
 }
 
 func (o *Operator) findUnmetCommitCondition(ctx context.Context, targetCount int) (string, error) {

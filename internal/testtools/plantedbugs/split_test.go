@@ -30,6 +30,15 @@ func init() {
 	scenarioBugs = append(scenarioBugs, plantedBug{"relay_sends_overlap_after_split", "", []substitution{
 		{"core/replication/net_change_send.go", "if r.hasAvoidableOverlap(peer, origin) {", "if origin == r.turn.Region && r.hasAvoidableOverlap(peer, origin) {"},
 	}})
+	linkBugs["TestRegionIsRestoredFromANetChangeOfBeforeASplit"] = []plantedBug{
+		{"split_commits_without_history", "", []substitution{{"operator/admin/split.go", "leader.GetLacksHistory() {", "false {"}}},
+	}
+	linkBugs["TestLockedRegionCatchesUpWithoutANetChange"] = []plantedBug{
+		{"locked_region_adopts_net_change", "", []substitution{{"core/cut/planner.go", "if p.RefusesNetChanges && ", "if false && "}}},
+		{"locked_region_gets_only_net_changes", "", []substitution{
+			{"core/replication/net_change_send.go", "if r.turn.Cluster.RefusesNetChanges(", "if false && r.turn.Cluster.RefusesNetChanges("},
+		}},
+	}
 	linkBugs["TestRestoreAfterASplitNeedsTheRestorePointsOfAllShards"] = []plantedBug{
 		{"restore_mixes_totals_of_a_split", "", []substitution{{"operator/backup/planner.go", "counts[point] < shardCount", "counts[point] < 0"}}},
 	}

@@ -16,12 +16,15 @@ const (
 
 	// minSplitLoad leaves the faults time to meet each step of a split.
 	minSplitLoad = 4 * time.Second
+	// hastyLockDuration lets faults meet the locks.
+	hastyLockDuration = time.Second
 	// splitTimeout bounds a split without faults.
 	splitTimeout = 30 * time.Second
 )
 
 // splitOperator doubles the shards with the planner of `escrowdb cluster split-shards`. Unlike that command, it may commit before the
-// children have caught up or during a partition, and without a Workload it sends the commit to one region only.
+// children have caught up or during a partition, and without a Workload it sends the commit to one region only. It may also keep the
+// regions locked for a while.
 type splitOperator struct {
 	s *simulation
 	// targetCount is the shard count that it works toward, or 0 while it is idle.
@@ -31,6 +34,8 @@ type splitOperator struct {
 	// commitTime is the earliest time of the commit. From then on, it waits for the commit's conditions unless isHasty is set.
 	commitTime time.Duration
 	isHasty    bool
+	// isUnlocking means that it removes every lock before it commits or locks again.
+	isUnlocking bool
 	// remainingCount is the number of splits that follow this one if the load lasts.
 	remainingCount int
 	// isSuspended keeps it from changing the configuration during a restore, as the command does while a region is down.
@@ -111,7 +116,7 @@ func (o *splitOperator) runStep() {
 	if o.isSuspended {
 		return
 	}
-	isPrepared := o.countRegions(config.SplitPreparing) == len(s.regions)
+	isPrepared := o.countRegions(config.SplitPreparing)+o.countRegions(config.SplitLocked) == len(s.regions)
 	if o.isAborting && (isPrepared || s.counters["sim_split_aborts"] > 0) && s.now >= o.commitTime-time.Second {
 		o.removeChildGroups()
 		return
@@ -119,12 +124,38 @@ func (o *splitOperator) runStep() {
 	// A move that the coordinator has started delays the placement.
 	if next, region, _ := admin.PlanChildGroups(s.cluster, o.targetCount); next != nil {
 		s.proposeMembership(s.drawServer(region), next)
-	} else if isPrepared && !o.isAborting && s.now >= o.commitTime && (o.isHasty || o.canCommit()) {
+	} else if isPrepared && !o.isAborting {
+		o.continueCommit()
+	}
+}
+
+// continueCommit locks the regions, unlocks them if one lacks history, and otherwise commits.
+func (o *splitOperator) continueCommit() {
+	s, isLocked := o.s, o.countRegions(config.SplitLocked) == len(o.s.regions)
+	o.isUnlocking = o.isUnlocking && o.countRegions(config.SplitLocked) > 0
+	isDue := o.isHasty && s.now >= o.commitTime-hastyLockDuration || s.now >= o.commitTime && (isLocked || o.canCommit())
+	if !isDue && !o.isUnlocking {
+		return
+	}
+	for region := range s.regions {
+		o.isUnlocking = o.isUnlocking || admin.FindMissingHistory(s.cluster, region, s.collectStatuses(region)) != ""
+	}
+	if !isLocked || o.isUnlocking {
+		o.setLocks(!o.isUnlocking)
+	} else if s.now >= o.commitTime {
 		firstRegion := s.random.IntN(len(s.regions))
 		for region := range s.regions {
 			if region == firstRegion || s.options.Workload != nil {
 				o.sendCommit(s.drawServer(region))
 			}
+		}
+	}
+}
+
+func (o *splitOperator) setLocks(isLocked bool) {
+	for region := range o.s.regions {
+		if next := admin.PlanSplitLock(o.s.cluster, region, isLocked); next != nil {
+			o.s.proposeMembership(o.s.drawServer(region), next)
 		}
 	}
 }
@@ -141,7 +172,7 @@ func (o *splitOperator) countRegions(state config.SplitState) (count int) {
 func (o *splitOperator) removeChildGroups() {
 	s := o.s
 	s.counters["sim_split_aborts"]++
-	o.isAborting = o.countRegions(config.SplitPreparing) > 0
+	o.isAborting = o.countRegions(config.SplitPreparing)+o.countRegions(config.SplitLocked) > 0
 	for region := range s.regions {
 		if next := s.cluster.NewRegionSuccessor(region); s.cluster.HasChildGroups(region) {
 			next.RemoveChildGroups(region)
@@ -194,6 +225,25 @@ func (o *splitOperator) waitUntilFinished() time.Duration {
 		failRun("%v after the last fault, %s", splitTimeout, o.findUnmetCondition())
 	}
 	return s.now - startTime
+}
+
+// verifyHistories fails the run if a shard has been split while it had a period only as a net change.
+func (o *splitOperator) verifyHistories() {
+	if o == nil {
+		return
+	}
+	const counter = "shard_splits_without_history"
+	count := o.s.counters[counter]
+	for _, home := range o.s.regions {
+		for _, target := range home.servers {
+			if target.process != nil && target.process.host != nil {
+				count += target.process.host.GetCounters()[counter]
+			}
+		}
+	}
+	if count > 0 {
+		failRun("%d replicas have been split while they lacked history, expected none", count)
+	}
 }
 
 // prepareSplit starts a split whose commit waits for commitSplit, and returns the configuration after that.

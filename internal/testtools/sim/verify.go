@@ -120,6 +120,7 @@ func (s *simulation) verifyCluster() {
 	s.verifyHoldStates()
 	// Regions of different shard counts exchange no postings, so the time to converge starts at the end of the split.
 	s.counters["sim_split_milliseconds_after_heal"] += uint64(s.operator.split.waitUntilFinished().Milliseconds())
+	s.operator.split.verifyHistories()
 	s.operator.retirement.waitUntilFinished()
 	s.requireTimelyConvergence()
 	s.client.repeats.verifyMessages()
