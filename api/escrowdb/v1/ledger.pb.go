@@ -6168,9 +6168,9 @@ type ShareForwarding struct {
 	ExceptAccountIds []string `protobuf:"bytes,1,rep,name=except_account_ids,json=exceptAccountIds,proto3" json:"except_account_ids,omitempty"`
 	// If set, all other accounts keep theirs.
 	OnlyAccountId string `protobuf:"bytes,2,opt,name=only_account_id,json=onlyAccountId,proto3" json:"only_account_id,omitempty"`
-	// Forward nothing, but return the shard's late_restrictions.
+	// Forward nothing, but return the shard's late_restrictions. With only_account_id, return one for that account if it is closed.
 	ListsLateRestrictions bool `protobuf:"varint,3,opt,name=lists_late_restrictions,json=listsLateRestrictions,proto3" json:"lists_late_restrictions,omitempty"`
-	// Forward only its account, in the state before it.
+	// Forward only its account: in the state before its timestamp, or without a timestamp to its only element of successor_ids.
 	LateRestriction *LateRestriction `protobuf:"bytes,4,opt,name=late_restriction,json=lateRestriction,proto3,oneof" json:"late_restriction,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -6234,13 +6234,16 @@ func (x *ShareForwarding) GetLateRestriction() *LateRestriction {
 	return nil
 }
 
-// The first freeze or further closure of a closed account that another region has made since the restored region's history ends.
+// A closed account with a freeze or further closure that the restored region may not have applied when it made its lost forwarding transfers.
 type LateRestriction struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
-	Timestamp uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// That of the first one that another region has made since the restored region's history ends, or 0.
+	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The restored region's share when it was listed, which stays. So a repeated replay forwards no later credit.
-	KeptAmount    int64 `protobuf:"varint,3,opt,name=kept_amount,json=keptAmount,proto3" json:"kept_amount,omitempty"`
+	KeptAmount int64 `protobuf:"varint,3,opt,name=kept_amount,json=keptAmount,proto3" json:"kept_amount,omitempty"`
+	// The successors to which the restored region may have forwarded the account since its history ends, latest first.
+	SuccessorIds  []string `protobuf:"bytes,4,rep,name=successor_ids,json=successorIds,proto3" json:"successor_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6296,9 +6299,16 @@ func (x *LateRestriction) GetKeptAmount() int64 {
 	return 0
 }
 
+func (x *LateRestriction) GetSuccessorIds() []string {
+	if x != nil {
+		return x.SuccessorIds
+	}
+	return nil
+}
+
 type LateRestrictionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 10,000.
+	// At most 8,000.
 	Restrictions  []*LateRestriction `protobuf:"bytes,1,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -9170,13 +9180,14 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x0fonly_account_id\x18\x02 \x01(\tR\ronlyAccountId\x126\n" +
 	"\x17lists_late_restrictions\x18\x03 \x01(\bR\x15listsLateRestrictions\x12L\n" +
 	"\x10late_restriction\x18\x04 \x01(\v2\x1c.escrowdb.v1.LateRestrictionH\x00R\x0flateRestriction\x88\x01\x01B\x13\n" +
-	"\x11_late_restriction\"o\n" +
+	"\x11_late_restriction\"\x94\x01\n" +
 	"\x0fLateRestriction\x12\x1d\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tR\taccountId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vkept_amount\x18\x03 \x01(\x03R\n" +
-	"keptAmount\"W\n" +
+	"keptAmount\x12#\n" +
+	"\rsuccessor_ids\x18\x04 \x03(\tR\fsuccessorIds\"W\n" +
 	"\x13LateRestrictionList\x12@\n" +
 	"\frestrictions\x18\x01 \x03(\v2\x1c.escrowdb.v1.LateRestrictionR\frestrictions\"\x8d\x01\n" +
 	"\fPayerAmounts\x12A\n" +

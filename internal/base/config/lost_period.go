@@ -37,6 +37,8 @@ type LostPeriod struct {
 	HasSummaries bool `json:"has_summaries,omitempty"`
 	// UnchangedUntil is, from version.V6, After or the earlier start of a summarized period. The feed's consumers rewind to it.
 	UnchangedUntil uint64 `json:"unchanged_until,string,omitempty"`
+	// AppliedUntil is, from version.V6, a timestamp up to which the region had applied the postings of all regions before the period.
+	AppliedUntil uint64 `json:"applied_until,string,omitempty"`
 }
 
 // AddLostPeriod modifies a result of NewSuccessor: it records the period of the restore of region at restoreTime.

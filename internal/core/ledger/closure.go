@@ -33,9 +33,9 @@ type Forwarding struct {
 	SuccessorShard   int
 	SuccessorKey     postings.AccountKey
 	Annotation       []byte
-	// A RestrictionTimestamp selects the closure by FindClosureBefore, and leaves KeptAmount. See pb.LateRestriction.
-	RestrictionTimestamp cut.Timestamp
-	KeptAmount           int64
+	// IgnoresRestrictions is set by a replay, which repeats a transfer from before a freeze or a later closure. It leaves KeptAmount.
+	IgnoresRestrictions bool
+	KeptAmount          int64
 }
 
 // ForwardingResult answers one Forwarding. Amount is 0 if there was nothing to forward.
@@ -50,7 +50,11 @@ func AppendForwarding(entry []byte, command *Forwarding) []byte {
 	entry = binary.AppendUvarint(append(entry, commandForwarding), uint64(command.Account))
 	entry = binary.LittleEndian.AppendUint64(append(entry, byte(command.ClosureOrigin)), command.ClosureTimestamp)
 	entry = binary.AppendUvarint(binary.AppendUvarint(entry, uint64(command.SuccessorShard)), uint64(command.SuccessorKey))
-	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(codec.AppendBytes(entry, command.Annotation), command.RestrictionTimestamp), uint64(command.KeptAmount))
+	var flag byte
+	if command.IgnoresRestrictions {
+		flag = 1
+	}
+	return binary.AppendUvarint(append(codec.AppendBytes(entry, command.Annotation), flag), uint64(command.KeptAmount))
 }
 
 // GetForwardingResults is GetResults for the Forwarding commands.
@@ -73,37 +77,24 @@ func (l *Ledger) GetClosedShare(key postings.AccountKey) int64 {
 	return max(0, l.getSpendableShare(key).Clamp())
 }
 
-// FindClosureBefore returns the closure under which this region forwarded an account just before timestamp. There is none if the account had
-// a freeze by then, or has one of this region, whose timestamp may be that of a replay.
-func (l *Ledger) FindClosureBefore(key postings.AccountKey, timestamp cut.Timestamp) (accounts.Closure, bool) {
-	closures := l.Accounts.ListClosures(key)
-	index := slices.IndexFunc(closures, func(closure accounts.Closure) bool { return closure.DecisionTime < timestamp })
-	isBlocking := func(freeze postings.Freeze) bool {
-		return freeze.Timestamp < timestamp || freeze.Origin == l.options.Region
-	}
-	if index < 0 || l.Accounts.IsForeign(key) || l.Accounts.GetFreezeRegister(key).Frozen || slices.ContainsFunc(l.Accounts.GetFreezeList(key), isBlocking) {
-		return accounts.Closure{}, false
-	}
-	return closures[index], true
-}
-
 func (l *Ledger) applyForwarding(reader *codec.Reader) error {
 	command := Forwarding{
 		postings.AccountKey(reader.ReadUvarint(math.MaxUint32)), int(reader.ReadUint8()), reader.ReadUint64(),
 		int(reader.ReadUvarint(uint64(l.CountShards() - 1))), postings.AccountKey(reader.ReadUvarint(math.MaxUint32)), reader.ReadBytes(),
-		reader.ReadUint64(), int64(reader.ReadUvarint(math.MaxInt64)),
+		reader.ReadUint8() != 0, int64(reader.ReadUvarint(math.MaxInt64)),
 	}
 	if err := reader.Err(); err != nil {
 		return err
 	}
 	result := ForwardingResult{Account: command.Account, SuccessorShard: command.SuccessorShard}
-	closure, isClosed := l.Accounts.FindClosure(command.Account)
-	getAmount := l.GetForwardableAmount
-	if command.RestrictionTimestamp != 0 {
-		closure, isClosed = l.FindClosureBefore(command.Account, command.RestrictionTimestamp)
+	closures, getAmount := l.Accounts.ListClosures(command.Account), l.GetForwardableAmount
+	index := slices.IndexFunc(closures, func(closure accounts.Closure) bool {
+		return closure.Origin == command.ClosureOrigin && closure.Timestamp == command.ClosureTimestamp
+	})
+	if command.IgnoresRestrictions {
 		getAmount = l.GetClosedShare
 	}
-	if isClosed && closure.Origin == command.ClosureOrigin && closure.Timestamp == command.ClosureTimestamp {
+	if index == 0 || index > 0 && command.IgnoresRestrictions {
 		result.Amount = max(0, getAmount(command.Account)-command.KeptAmount)
 	}
 	if l.forwardings = append(l.forwardings, result); result.Amount == 0 {
@@ -112,7 +103,7 @@ func (l *Ledger) applyForwarding(reader *codec.Reader) error {
 	l.clock++
 	debit := postings.Posting{
 		Kind: postings.KindDebit, Timestamp: l.clock, Account: command.Account, Amount: result.Amount, PaymentName: postings.NewForwardingName(l.clock),
-		Detail: postings.AppendPayeeList(nil, []*pb.Payee{{To: closure.SuccessorID}}), Annotation: command.Annotation,
+		Detail: postings.AppendPayeeList(nil, []*pb.Payee{{To: closures[index].SuccessorID}}), Annotation: command.Annotation,
 	}
 	if err := l.AppendPosting(&debit); err != nil {
 		return err

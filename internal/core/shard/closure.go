@@ -34,7 +34,8 @@ func (l *Leader) resolveSuccessor(operation *call.Operation) {
 
 // replyWithLateRestrictions waits for the other regions, since a restored one gets their latest postings only after its start.
 func (l *Leader) replyWithLateRestrictions(operation *call.Operation, response *wire.Response) {
-	if !l.ledger.Accounts.HasClosures() {
+	if accountID := operation.Replay.ShareForwarding.OnlyAccountId; accountID != "" || !l.ledger.Accounts.HasClosures() {
+		response.LateRestrictions = l.shareForwarder.ListSuccessors(accountID)
 		l.reply(operation, response)
 		return
 	}

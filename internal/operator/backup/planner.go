@@ -161,7 +161,10 @@ func (p *Planner) NewFence(cluster *config.Cluster, stopTime time.Time) (*config
 	}
 	for _, region := range p.ListFencedRegions() {
 		period := p.getLostPeriod(region, stopTime)
-		period.HistoryID = historyID
+		period.HistoryID, period.AppliedUntil = historyID, period.After
+		for _, origin := range next.ListMemberRegions() {
+			period.AppliedUntil = min(period.AppliedUntil, p.getFloor(region).Vector[origin])
+		}
 		period.HasSummaries = slices.ContainsFunc(p.shards, func(shard GatheredShard) bool { return shard.getKeptOffset(region) < shard.Streams[region].End.Offset })
 		next.MarkRestored(region)
 		next.AddLostPeriod(region, period, stopTime)

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"maps"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -74,7 +75,7 @@ func (r *replayer) sendWithForwarding(writes []*Write) (results []*pb.ReplayResu
 // forwardShares makes the closed regions forward their shares of the closed accounts if a write or an advance lacks money, which a lost
 // forwarding transfer may have brought. No record has those transfers. An account with an unfunded write of its own keeps its shares, since
 // its debits in a region precede its forwarding there.
-func (r *replayer) forwardShares(problems []Problem) (hasForwarded bool, _ error) {
+func (r *replayer) forwardShares(problems []Problem) (hasForwarded bool, err error) {
 	// The missing money may be in the lost writes of a fenced region.
 	if !slices.ContainsFunc(r.regions, r.cluster.IsClosed) || r.cluster.HasFencedRegion() {
 		return false, nil
@@ -84,14 +85,39 @@ func (r *replayer) forwardShares(problems []Problem) (hasForwarded bool, _ error
 			return false, err
 		}
 	}
-	exceptIDs, isListed := make([][]string, r.cluster.ShardCount), map[string]bool{}
+	isUnfunded := map[string]bool{}
 	for _, problem := range problems {
 		for _, part := range listParts(problem.Write) {
-			if problem.isUnfunded() && !isListed[part.Account] {
-				shard := ids.GetShard(part.Account, r.cluster.ShardCount)
-				exceptIDs[shard], isListed[part.Account] = append(exceptIDs[shard], part.Account), true
+			if problem.isUnfunded() {
+				isUnfunded[part.Account] = true
 			}
 		}
+	}
+	isExcepted, restrictions := maps.Clone(isUnfunded), map[int]map[string]*pb.LateRestriction{}
+	for _, region := range r.regions {
+		if restrictions[region], err = r.listLateRestrictions(region); err != nil {
+			return false, err
+		}
+		for accountID := range restrictions[region] {
+			isExcepted[accountID] = true
+		}
+	}
+	// An account with a late restriction comes last, since its money may belong to an earlier successor.
+	if hasForwarded, err = r.forwardAllExcept(isExcepted); hasForwarded || err != nil || len(isExcepted) == len(isUnfunded) {
+		return hasForwarded, err
+	}
+	if hasForwarded, err = r.forwardDeficits(problems, isUnfunded, restrictions); hasForwarded || err != nil {
+		return hasForwarded, err
+	}
+	return r.forwardAllExcept(isUnfunded)
+}
+
+// forwardAllExcept forwards the other closed accounts under their present freezes and closures.
+func (r *replayer) forwardAllExcept(isExcepted map[string]bool) (hasForwarded bool, _ error) {
+	exceptIDs := make([][]string, r.cluster.ShardCount)
+	for _, accountID := range slices.Sorted(maps.Keys(isExcepted)) {
+		shard := ids.GetShard(accountID, r.cluster.ShardCount)
+		exceptIDs[shard] = append(exceptIDs[shard], accountID)
 	}
 	// Each pass moves the money one step along a chain of successors.
 	for hasProgress := true; hasProgress; hasForwarded = hasForwarded || hasProgress {

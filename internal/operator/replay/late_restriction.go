@@ -2,6 +2,7 @@ package replay
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -17,21 +18,38 @@ import (
 func (r *replayer) fetchLateRestrictions() error {
 	r.lateRestrictions = map[int][]*pb.LateRestriction{}
 	for _, region := range r.regions {
-		byAccount := map[string]*pb.LateRestriction{}
-		for shard := 0; shard < r.cluster.ShardCount && r.cluster.IsClosed(region); shard++ {
-			result, err := r.callShard(region, shard, &pb.AnsweredWrite{ShareForwarding: &pb.ShareForwarding{ListsLateRestrictions: true}})
-			if err != nil {
-				return err
-			}
-			for _, restriction := range result.GetLateRestrictions().GetRestrictions() {
-				byAccount[restriction.AccountId] = restriction
-			}
+		byAccount, err := r.listLateRestrictions(region)
+		if err != nil {
+			return err
 		}
+		maps.DeleteFunc(byAccount, func(_ string, restriction *pb.LateRestriction) bool { return restriction.Timestamp == 0 })
 		if len(byAccount) > 0 {
 			r.lateRestrictions[region] = r.selectLateRestrictions(region, byAccount)
 		}
 	}
 	return nil
+}
+
+// listLateRestrictions returns those of all shards of region, by account.
+func (r *replayer) listLateRestrictions(region int) (map[string]*pb.LateRestriction, error) {
+	byAccount := map[string]*pb.LateRestriction{}
+	for shard := 0; shard < r.cluster.ShardCount && r.cluster.IsClosed(region); shard++ {
+		result, err := r.callShard(region, shard, &pb.AnsweredWrite{ShareForwarding: &pb.ShareForwarding{ListsLateRestrictions: true}})
+		if err != nil {
+			return nil, err
+		}
+		for _, restriction := range result.GetLateRestrictions().GetRestrictions() {
+			byAccount[restriction.AccountId] = restriction
+		}
+	}
+	return byAccount, nil
+}
+
+// forwardAccount reports whether the request for restriction has moved any money.
+func (r *replayer) forwardAccount(region int, restriction *pb.LateRestriction) (hasForwarded bool, _ error) {
+	message := &pb.AnsweredWrite{ShareForwarding: &pb.ShareForwarding{LateRestriction: restriction}}
+	result, err := r.callShard(region, ids.GetShard(restriction.AccountId, r.cluster.ShardCount), message)
+	return result.GetForwardedCount() > 0, err
 }
 
 func (r *replayer) selectLateRestrictions(region int, byAccount map[string]*pb.LateRestriction) (selected []*pb.LateRestriction) {
@@ -72,12 +90,11 @@ func (r *replayer) forwardBefore(region int, timestamp uint64) (hasForwarded boo
 		if r.mayNeedShare(restriction.AccountId) {
 			continue
 		}
-		message := &pb.AnsweredWrite{ShareForwarding: &pb.ShareForwarding{LateRestriction: restriction}}
-		result, err := r.callShard(region, ids.GetShard(restriction.AccountId, r.cluster.ShardCount), message)
+		isForwarded, err := r.forwardAccount(region, restriction)
 		if err != nil {
 			return false, err
 		}
-		hasForwarded = hasForwarded || result.GetForwardedCount() > 0
+		hasForwarded = hasForwarded || isForwarded
 	}
 	return hasForwarded, nil
 }

@@ -3,8 +3,6 @@ package replay
 import (
 	"maps"
 	"slices"
-
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 // fundTemporaryDebits sends the unfunded writes of problems again, and returns the remaining problems. Later debits may be in effect already, after
@@ -15,18 +13,9 @@ func (r *replayer) fundTemporaryDebits(problems []Problem) ([]Problem, error) {
 	if !slices.ContainsFunc(r.regions, r.cluster.IsClosed) || r.cluster.HasFencedRegion() {
 		return problems, nil
 	}
-	histories, lastDebits, isAnswered := indexHoldHistories(r.answered), map[string]*Write{}, map[writeKey]bool{}
-	for _, write := range listParts(r.answered...) {
-		if isAnswered[write.getKey()] = true; write.isDebit {
-			lastDebits[write.Account] = write
-		}
-	}
+	histories, lastDebits, isAnswered := r.indexAnswered()
 	for hasProgress := true; hasProgress; {
-		isUnfunded := map[*Write]bool{}
-		for _, problem := range problems {
-			isUnfunded[problem.Write] = problem.Outcome == pb.ReplayOutcome_unfunded.String()
-		}
-		unfunded := slices.DeleteFunc(slices.Clone(r.answered), func(write *Write) bool { return !isUnfunded[write] })
+		unfunded := r.listUnfunded(problems)
 		if err := r.setReturningAmounts(listUnfundedDebits(listParts(unfunded...), histories, lastDebits, isAnswered)); err != nil {
 			return nil, err
 		}
@@ -44,6 +33,26 @@ func (r *replayer) fundTemporaryDebits(problems []Problem) ([]Problem, error) {
 		}
 	}
 	return problems, nil
+}
+
+// indexAnswered returns the last arguments of listUnfundedDebits.
+func (r *replayer) indexAnswered() (histories map[writeKey]*holdHistory, lastDebits map[string]*Write, isAnswered map[writeKey]bool) {
+	lastDebits, isAnswered = map[string]*Write{}, map[writeKey]bool{}
+	for _, write := range listParts(r.answered...) {
+		if isAnswered[write.getKey()] = true; write.isDebit {
+			lastDebits[write.Account] = write
+		}
+	}
+	return indexHoldHistories(r.answered), lastDebits, isAnswered
+}
+
+// listUnfunded returns those of r.answered that problems has as unfunded.
+func (r *replayer) listUnfunded(problems []Problem) []*Write {
+	isUnfunded := map[*Write]bool{}
+	for _, problem := range problems {
+		isUnfunded[problem.Write] = problem.isUnfunded()
+	}
+	return slices.DeleteFunc(slices.Clone(r.answered), func(write *Write) bool { return !isUnfunded[write] })
 }
 
 // expireWhereFundsLack expires the holds that were due at the last debit of each account with an unfunded debit or an unpaid advance. As in

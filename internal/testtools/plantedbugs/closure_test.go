@@ -43,4 +43,13 @@ func init() {
 	}}, plantedBug{"second_replay_forwards_later_credit", "", []substitution{
 		{"core/ledger/closure.go", "getAmount(command.Account)-command.KeptAmount", "getAmount(command.Account)"},
 	}})
+	const deficit, lateRestriction = "operator/replay/deficit.go", "core/shard/closure/late_restriction.go"
+	linkBugs["TestReplayOfACreditAfterARestrictionThatItsRegionHadNotApplied"] = []plantedBug{
+		{"replay_forwards_more_than_the_deficit", "", []substitution{{deficit, "min(route.source.KeptAmount, deficits[route.targetID])", "route.source.KeptAmount"}}},
+		{"replay_prefers_the_later_successor", "", []substitution{{"operator/replay/closure.go", "r.forwardAllExcept(isExcepted);", "r.forwardAllExcept(isUnfunded);"}}},
+	}
+	linkBugs["TestReplayPassesNoRestrictionThatItsRegionHadApplied"] = []plantedBug{
+		{"replay_passes_applied_freeze", "", []substitution{{lateRestriction, "wasApplied(freeze.Origin, freeze.Timestamp) || ", ""}}},
+		{"replay_passes_applied_closure", "", []substitution{{lateRestriction, "if wasApplied(closure.Origin, closure.Timestamp) {", "if false {"}}},
+	}
 }

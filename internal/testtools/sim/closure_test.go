@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+	"woodhaven.example/escrowdb/internal/operator/backup"
 )
 
 func (r *clockRun) closeAccount(region int, accountID, successorID string) *pb.WriteResponse {
@@ -154,15 +154,125 @@ func TestReplayForwardsEarlierCreditsWithoutAnotherRegionsRestriction(t *testing
 	}
 }
 
-// The record does not tell whether us had applied the closure of eu when it took the deposit.
+// requireReplayedBalances replays twice, since the second run must forward nothing more.
+func (f replayFixture) requireReplayedBalances(writes []*replayedWrite, expected map[string]string) {
+	for range 2 {
+		require.Empty(f.t, f.replayLines(writes...))
+		for accountID, balance := range expected {
+			require.Equal(f.t, balance, f.readAccount(accountID).Balance, accountID)
+		}
+	}
+}
+
+// Only the debit shows that us had not applied the restriction of eu when it took the deposit. The other 30 are subject to it.
 func TestReplayOfACreditAfterARestrictionThatItsRegionHadNotApplied(t *testing.T) {
 	t.Parallel()
+	for name, restriction := range lateRestrictions {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startClosedReplayFixture(t)
+			f.confirmWrites(regionEU, restriction)
+			writes := f.confirmForwardedDeposit()
+			f.loseAndRestore()
+			f.requireReplayedBalances(writes, map[string]string{"us.a": "9000", "us.b": "0", "us.closed": "30"})
+		})
+	}
+}
+
+// Each case has the writes of us before its isolation, and then the lost ones. eu makes its restriction at the element late.
+func TestReplayForwardsWhatLostDebitsHadSpent(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	const (
+		closure = `close_account {account_id: "us.closed" id: "us.closure" successor: "us.b"}`
+		deposit = `deposit {account_id: "us.closed" id: "us.deposit" amount: 100}`
+		debit   = `withdraw {account_id: "us.b" id: "us.debit" amount: 100}`
+		opening = `create_account {id: "us.c" currency: "USD"}`
+		late    = "restriction"
+	)
+	for name, test := range map[string]struct{ setup, lost []string }{
+		"lost closure": {nil, []string{closure, deposit, debit, late}},
+		"hold": {[]string{`deposit {account_id: "us.closed" id: "us.first" amount: 40}`}, []string{
+			`create_hold {account_id: "us.closed" id: "us.hold" to: "us.a" amount: 40 timeout {seconds: 900}}`, closure, deposit, debit, late,
+		}},
+		"predecessor": {[]string{opening, `close_account {account_id: "us.c" id: "us.earlier" successor: "us.closed"}`, closure}, []string{
+			`deposit {account_id: "us.c" id: "us.deposit" amount: 100}`, debit, late,
+		}},
+		"chain": {[]string{opening, closure, `close_account {account_id: "us.b" id: "us.next" successor: "us.c"}`}, []string{
+			late, deposit, `transfer {account_id: "us.c" id: "us.debit" to: "us.a" amount: 100}`,
+		}},
+		"capture": {[]string{closure}, []string{
+			late, deposit, `create_hold {account_id: "us.b" id: "us.hold" to: "us.a" amount: 100 timeout {seconds: 900}}`,
+			`capture_hold {account_id: "us.b" id: "us.capture" hold_id: "us.hold" amount: 100}`,
+		}},
+	} {
+		for restrictionName, restriction := range lateRestrictions {
+			t.Run(name+"/"+restrictionName, func(t *testing.T) {
+				t.Parallel()
+				f := startReplayFixture(t, append([]string{`create_account {id: "us.closed" currency: "USD"}`}, test.setup...)...)
+				var writes []*replayedWrite
+				for _, text := range test.lost {
+					if text == late {
+						f.confirmWrites(regionEU, restriction)
+					} else {
+						writes = append(writes, f.confirmWrite(text))
+					}
+					f.runFor(time.Second)
+				}
+				expected := map[string]string{}
+				for _, accountID := range []string{"us.a", "us.b", "us.closed"} {
+					expected[accountID] = f.readAccount(accountID).Balance
+				}
+				f.loseAndRestore()
+				f.requireReplayedBalances(writes, expected)
+			})
+		}
+	}
+}
+
+// The disks of us have its history until long after the restriction, which it has not applied all the same.
+func TestReplayPassesARestrictionFromBeforeTheLostPeriod(t *testing.T) {
+	t.Parallel()
 	f := startClosedReplayFixture(t)
-	f.confirmWrites(regionEU, lateRestrictions["closure"])
+	f.confirmWrites(regionEU, lateRestrictions["freeze"])
+	f.runFor(3 * time.Second)
+	earlier := restoreRun{simulation: f.simulation, t: t}.takeBackup()
 	writes := f.confirmForwardedDeposit()
-	f.loseAndRestore()
-	problems := f.replayLines(writes...)
-	knownbugs.ExpectFailure(t, "replay-forwards-to-later-successor", func(t require.TestingT) { require.Empty(t, problems) })
+	for _, lost := range f.regions[regionUS].nodes {
+		lost.cutPower()
+	}
+	f.loss.changeIsolation(-1)
+	f.restoreRegion(regionUS, []*backup.Archive{earlier})
+	period := f.cluster.Regions[regionUS].Restore.LostPeriods[0]
+	require.Greater(t, period.After, period.AppliedUntil+uint64(2*time.Second))
+	f.requireReplayedBalances(writes, map[string]string{"us.b": "0", "us.closed": "30"})
+}
+
+// The record lacks the deposit that has funded the debit.
+func TestReplayPassesNoRestrictionThatItsRegionHadApplied(t *testing.T) {
+	t.Parallel()
+	const (
+		closure = `close_account {account_id: "us.closed" id: "us.closure" successor: "us.b"}`
+		freeze  = `freeze_account {account_id: "us.closed" id: "us.freeze"}`
+	)
+	for name, test := range map[string]struct{ setup, lost []string }{
+		"freeze":      {[]string{closure, freeze}, nil},
+		"closure":     {[]string{closure, `close_account {account_id: "us.closed" id: "us.second" successor: "us.a"}`}, nil},
+		"lost freeze": {nil, []string{freeze, closure}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startReplayFixture(t, append([]string{`create_account {id: "us.closed" currency: "USD"}`}, test.setup...)...)
+			var writes []*replayedWrite
+			for _, text := range append(test.lost, `deposit {account_id: "us.closed" id: "us.deposit" amount: 100}`) {
+				writes = append(writes, f.confirmWrite(text))
+			}
+			f.confirmWrite(`deposit {account_id: "us.b" id: "us.unrecorded" amount: 70}`)
+			writes = append(writes, f.confirmWrite(`withdraw {account_id: "us.b" id: "us.debit" amount: 70}`))
+			f.loseAndRestore()
+			require.Equal(t, []string{"unfunded us.debit"}, f.replayLines(writes...))
+		})
+	}
 }
 
 // A restored region gets the postings that the others have made during its outage only after its start.

@@ -191,8 +191,8 @@ func (f *Forwarder) proposeTransfer(a *attempt) {
 		open.Entry = ledger.AppendForwarding(open.Entry, &ledger.Forwarding{
 			Account: a.key, ClosureOrigin: a.closure.Origin, ClosureTimestamp: a.closure.Timestamp,
 			SuccessorShard: shard, SuccessorKey: postings.AccountKey(a.successor.Key),
-			Annotation:           annotation.Encode(postings.FormatID(f.Cluster, a.closure.Origin, a.closure.Name), nil),
-			RestrictionTimestamp: a.restriction.GetTimestamp(), KeptAmount: a.restriction.GetKeptAmount(),
+			Annotation:          annotation.Encode(postings.FormatID(f.Cluster, a.closure.Origin, a.closure.Name), nil),
+			IgnoresRestrictions: a.restriction != nil, KeptAmount: a.restriction.GetKeptAmount(),
 		})
 	}
 }
