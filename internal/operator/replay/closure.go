@@ -34,9 +34,11 @@ func findForwardingEnds(writes []*Write) map[*Write]bool {
 	return ends
 }
 
-// mayNeedShare reports whether a debit or a hold of an account may still need its share, which must then not be forwarded.
+// mayNeedShare reports whether a debit or a hold of an account may still need its share, which must then not be forwarded. The result stays true,
+// since the share then has the money of several successors, which only forwardDeficits divides.
 func (r *replayer) mayNeedShare(accountID string) bool {
-	return r.wasUnfunded[accountID] || len(r.holds[accountID]) > 0
+	r.keepsShare[accountID] = r.keepsShare[accountID] || len(r.holds[accountID]) > 0
+	return r.keepsShare[accountID]
 }
 
 // sendWithForwarding is sendWithExpiries, but forwards the share of an account before each write of r.endsForwarding, and at each of
@@ -63,7 +65,7 @@ func (r *replayer) sendWithForwarding(writes []*Write) (results []*pb.ReplayResu
 		for _, result := range sent {
 			for _, part := range listParts(writes[len(results)]) {
 				if result.GetOutcome() == pb.ReplayOutcome_unfunded {
-					r.wasUnfunded[part.Account] = true
+					r.keepsShare[part.Account] = true
 				}
 			}
 			results = append(results, result)

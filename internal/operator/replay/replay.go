@@ -64,9 +64,9 @@ type replayer struct {
 	// answered has the writes with an answer, from the record or the ledger, in the order of their timestamps.
 	answered, unanswered []*Write
 	holds                unclosedHolds
-	// endsForwarding has the result of findForwardingEnds, and wasUnfunded the accounts that have had an unfunded write.
+	// endsForwarding has the result of findForwardingEnds, and keepsShare the accounts that have had an unfunded write, or a true mayNeedShare.
 	endsForwarding map[*Write]bool
-	wasUnfunded    map[string]bool
+	keepsShare     map[string]bool
 	// lateRestrictions has, by region and in the order of their timestamps, those that the replay has yet to pass.
 	lateRestrictions map[int][]*pb.LateRestriction
 	// counts is Report.Counts.
@@ -130,7 +130,7 @@ func (r *replayer) replayWrites() ([]Problem, error) {
 	}
 	slices.SortStableFunc(r.answered, compareTimestamps)
 	r.holds = listUnclosedHolds(listHoldHistories(r.answered))
-	r.endsForwarding, r.wasUnfunded = findForwardingEnds(r.answered), map[string]bool{}
+	r.endsForwarding, r.keepsShare = findForwardingEnds(r.answered), map[string]bool{}
 	writeProblems, err := r.sendAnswered()
 	var problems []Problem
 	for hasForwarded := true; hasForwarded && err == nil; {

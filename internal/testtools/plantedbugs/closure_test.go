@@ -48,6 +48,9 @@ func init() {
 		{"replay_forwards_more_than_the_deficit", "", []substitution{{deficit, "min(route.source.KeptAmount, deficits[route.targetID])", "route.source.KeptAmount"}}},
 		{"replay_prefers_the_later_successor", "", []substitution{{"operator/replay/closure.go", "r.forwardAllExcept(isExcepted);", "r.forwardAllExcept(isUnfunded);"}}},
 	}
+	linkBugs["TestReplayFundsEveryDebitAmongConcurrentClosures"] = []plantedBug{
+		{"replay_forwards_to_ambiguous_successor", "", []substitution{{forwarder, " && !f.hasAmbiguousSuccessor(accountID)", ""}}},
+	}
 	linkBugs["TestReplayPassesNoRestrictionThatItsRegionHadApplied"] = []plantedBug{
 		{"replay_passes_applied_freeze", "", []substitution{{lateRestriction, "wasApplied(freeze.Origin, freeze.Timestamp) || ", ""}}},
 		{"replay_passes_applied_closure", "", []substitution{{lateRestriction, "if wasApplied(closure.Origin, closure.Timestamp) {", "if false {"}}},

@@ -97,7 +97,7 @@ func (f *Forwarder) StartReplayPass(request *pb.ShareForwarding, deadline time.D
 		isExcepted[accountID] = true
 	}
 	next := &replayPass{deadline: deadline, done: done, isSelected: func(accountID string) bool {
-		return !isExcepted[accountID] && (request.OnlyAccountId == "" || request.OnlyAccountId == accountID)
+		return !isExcepted[accountID] && (request.OnlyAccountId == "" || request.OnlyAccountId == accountID && !f.hasAmbiguousSuccessor(accountID))
 	}}
 	if f.pass != nil {
 		next.forwardedCount = f.pass.forwardedCount // A router repeats a slow call.

@@ -71,6 +71,17 @@ func (f *Forwarder) listPossibleClosures(key postings.AccountKey) (possible []ac
 	return possible
 }
 
+// hasAmbiguousSuccessor is isAmbiguous for all possible closures of an account.
+func (f *Forwarder) hasAmbiguousSuccessor(accountID string) bool {
+	key, found := f.Ledger.Accounts.FindAccount([]byte(accountID))
+	return found && f.isAmbiguous(f.listPossibleClosures(key))
+}
+
+// isAmbiguous reports whether another region has replaced the oldest of closures, so that no record tells which one a credit has followed.
+func (f *Forwarder) isAmbiguous(closures []accounts.Closure) bool {
+	return len(closures) > 1 && slices.ContainsFunc(closures[:len(closures)-1], func(closure accounts.Closure) bool { return closure.Origin != f.Region })
+}
+
 // findLateTimestamp returns the timestamp of an account's first freeze or closure of another region in the lost period or later, and the closure
 // before it. The timestamp is 0 if there is none, or the account was not being forwarded before it. A freeze of a closed region may be a
 // replay's, whose original time is unknown.
@@ -80,7 +91,7 @@ func (f *Forwarder) findLateTimestamp(key postings.AccountKey) (first cut.Timest
 			first = min(cmp.Or(first, timestamp), timestamp)
 		}
 	}
-	closures, freezes := f.Ledger.Accounts.ListClosures(key), f.Ledger.Accounts.GetFreezeList(key)
+	closures, freezes := f.listPossibleClosures(key), f.Ledger.Accounts.GetFreezeList(key)
 	for _, closure := range closures {
 		observeRestriction(closure.Origin, closure.DecisionTime)
 	}
@@ -88,7 +99,8 @@ func (f *Forwarder) findLateTimestamp(key postings.AccountKey) (first cut.Timest
 		observeRestriction(freeze.Origin, freeze.Timestamp)
 	}
 	index := slices.IndexFunc(closures, func(closure accounts.Closure) bool { return closure.DecisionTime < first })
-	if index < 0 || slices.ContainsFunc(freezes, func(freeze postings.Freeze) bool {
+	if index < 0 || f.isAmbiguous(closures[index:]) ||
+		slices.ContainsFunc(freezes, func(freeze postings.Freeze) bool {
 		return freeze.Timestamp < first || f.Cluster.IsClosed(freeze.Origin)
 	}) {
 		return 0, accounts.Closure{}
