@@ -26,6 +26,23 @@ survive a crash, a partition or a lost disk at any step, and must leave every ba
 The audit's totals from before a split cannot be divided by account without reading all history. They stay in the lower half, and only the region's sum is meaningful. So a restore uses
 a region's restore points only if all its shards have one from after the same split.
 
+### No summary at a split
+
+A net change's totals and its digest of IDs cover the whole parent. A half that inherited one could neither [be restored from](bugs/restore-counts-inherited-summary-twice.md) nor
+[relay](bugs/inherited-summary-not-relayed.md) it. So the command locks each region, by a change of its membership, and only then checks that no shard lacks history or has a staged net change. If one does, it unlocks all and waits.
+A locked region's coordinator discards every staged net change, and its peers send it plain records. The lock holds only at the old shard count, so a peer's outdated configuration does not delay the catch-up after the split.
+
+| Rejected, and not built | Why |
+| --- | --- |
+| A region with a summary postpones its own split | The others have split by then, and exchange nothing with it. Even with a backfill across shard counts, it would be cut off until that ends, and for as long as the origin is. |
+| No net change from the placement of the children on | It needs no new state, but the copy takes minutes, and `--prepare-only` any time. A partition in that period would miss the 5 s. |
+| The lower half takes all totals | It is right only while neither half has finished its backfill, and leaves both digests with the other half's IDs, which no replay then completes. |
+
+The cost is one change of membership per region. A command that is interrupted between its first lock and its commit leaves regions that catch up slowly, until it is repeated or aborted.
+An abort or a restore that overlaps with another command's commit still removes a lock. That region takes a net change only until it learns of the commit, so the relay's guard stays for that case.
+
+The simulator fails a run in which a shard splits without its history. The planted bugs are `split_commits_without_history`, `locked_region_adopts_net_change` and `locked_region_gets_only_net_changes`.
+
 ## Measurements
 
 All on a loaded machine.
@@ -77,9 +94,6 @@ The run does not say whether the slowest answers were refusals. Afterwards, 324,
 
 - Each half keeps the other's history from before the split, and [a stub](split-memory.md) of each of its accounts.
 - **A payment that waits for another region can take over 1 s.** Its borrow or barrier is volatile state of a term, and starts again once both regions have split.
-- A region is lost while a peer has a period from before its split only as a net change. Both halves then inherit the summary, and count its postings, so `restore` can fail its checks. The
-  command commits only while no shard lacks history, so it takes a partition right after the commit. See [the bug](bugs/restore-counts-inherited-summary-twice.md).
-- A relay does not forward an inherited period that it has only as a net change. The receiver waits for the backfill.
 - The replicas of a child are not compared with the parent's by fingerprint until they have split.
 - A backup directory from before a split restores, but cannot be extended.
 
@@ -89,7 +103,7 @@ A split halves the range of hashes of every shard. The lower half keeps the shar
 parent's logs, account keys and archive, and treat the other's accounts as **foreign**: those keep their keys, and count for nothing. In the background, each replica reduces them to **stubs** of 16 bytes.
 
 1. Each region places the children. Their replicas are **attached**: they are learners of the parent's group.
-2. The configuration commits the new count. Each region then goes on alone.
+2. Each region is [locked](#no-summary-at-a-split), and the configuration commits the new count. Each region then goes on alone.
 3. Once two replicas of every child have caught up, the coordinator commits a cut that **pauses** the writes of every shard. When all credits have arrived, it commits the split. Otherwise
    its next cut ends the pause after about 0.5 s.
 4. A node that learns the new count ends the terms of its leaders. Messages state their sender's count, and those of another count are ignored, also between regions.

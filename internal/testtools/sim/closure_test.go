@@ -9,6 +9,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func (r *clockRun) closeAccount(region int, accountID, successorID string) *pb.WriteResponse {
@@ -246,6 +247,19 @@ func TestReplayPassesARestrictionFromBeforeTheLostPeriod(t *testing.T) {
 	period := f.cluster.Regions[regionUS].Restore.LostPeriods[0]
 	require.Greater(t, period.After, period.AppliedUntil+uint64(2*time.Second))
 	f.requireReplayedBalances(writes, map[string]string{"us.b": "0", "us.closed": "30"})
+}
+
+// The table keeps four closures of an account.
+func TestReplayForwardsUnderTheFirstOfFiveClosures(t *testing.T) {
+	t.Parallel()
+	f := startClosedReplayFixture(t)
+	for number := range 4 {
+		f.confirmWrites(regionEU, fmt.Sprintf(`close_account {account_id: "us.closed" id: "eu.closure-%d" successor: "us.a"}`, number))
+	}
+	writes := f.confirmForwardedDeposit()
+	f.loseAndRestore()
+	problems := f.replayLines(writes...)
+	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Empty(t, problems) })
 }
 
 // The record lacks the deposit that has funded the debit.
