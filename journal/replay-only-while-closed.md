@@ -46,6 +46,53 @@ Backup, restore and replay had 11,640 lines without tests, or 8,795 without comm
 uncommitted tails and lost freezes added about 130, and removing repeated logic saved about as many. That leaves about 11,630, or 8,790. Outside those files, the write path lost about 25 more. The guess that the late replay was a large part was wrong: most of
 the code serves holds, summaries and repeated restores, and the ledger must keep every rule that a stored entry can use.
 
+### At the end of the release's work
+
+**The goal of fewer lines than `74d0812` is missed**, with or without the new features. This count is wider than the one above. It takes every line of the Go files that are no tests, test tools or generated code:
+
+- in `internal/operator/backup`, `internal/operator/replay`, `internal/core/rebuild`, `internal/core/restorepoint` and `internal/core/ledger/replaystate`;
+- elsewhere, those whose name has `restore`, `replay`, `salvage`, `advance`, `backup`, `lost_period`, `name_digest` or `late_restriction`, and `cmd/escrowdb/open.go`. The repairs of a running node's disk, `wal_restore.go` and `log_restore.go`, do not count.
+
+Each commit's net change in those files is assigned to its subject.
+
+| | Lines |
+| --- | --- |
+| `74d0812` | 12,084 |
+| Removing the late replay, the code for earlier releases and repeated logic | -131 |
+| Fixing losses: digests, overwritten attempts, the mark of the last replay | +145 |
+| Explicit layouts | +8 |
+| **Without the new features** | **12,106** |
+| Closures | +603 |
+| Transactions | +283 |
+| Adding and retiring regions | +187 |
+| Splits | +182 |
+| Repeated messages, the partitioned feed and others | +137 |
+| **Now** | **13,498** |
+
+Without comments, imports and blank lines, 9,101 have become 10,193. A search by name found no function, type or field there without a use, and one for repeated lines only the loading of a node's identity, which is merged.
+The 13 branches on version 5 are the ledger's, and apply stored entries.
+
+## The other goals
+
+| Goal | Result |
+| --- | --- |
+| A proxy's 404 | Fixed: `TestResponseOfAProxyIsAnOutage` |
+| Readiness | Fixed: `TestNodeServesWhileAnyGroupHasALeader` |
+| `truncated-wal-quarantined-on-full-disk` | Fixed: `TestTruncatedWALSurvivesAFullDisk` |
+| `reopened-hold-retry-token-is-stale` | Fixed: `TestRetryOfAReopenedHoldHasATokenThatCoversTheReopening` |
+| `merged-postponement-allows-late-capture` | Fixed: `TestHoldBetweenTwoPostponementsExpiresOnTime` |
+| `sdk-foreign-token-fails-client` | Fixed: `TestForeignTokenFailsNoWriteAndOneRead` |
+| `delayed-hint-replaces-newer` | Fixed, except for a hint without `Hint-Fence` that is delayed before a proxy: `TestHintOverHTTP1IsPostedOnlyIfItsClientIsStillThere` and its twin for HTTP/2 |
+| `unreplayed-void-reopens-hold` | Fixed on a new cluster: `TestVoidAndRefusalInASummaryOfASummaryNeedTheirLines`. Its expected failure needs a cluster at version 4. |
+| `summarized-repayment-charged-twice` | Fixed on a new cluster: `TestRepaymentInASummaryOfASummaryIsNotRepeated`. Its expected failure deletes the digest, as version 4 did, and the command then needs `--accept-failed-checks`. |
+| `late-replay-of-one-region-starves-other` | Fixed: `TestOpeningNeedsTheReplayOfEveryClosedRegion`. `replay-of-one-region-starves-another` needs an opening while a region is fenced, and so `--accept-data-loss`. |
+| Data and backups of four releases | `TestReleasedDataDirectory` and `TestReleasedBackup` pass for each. |
+| An upgrade from `74d0812` under load | `TestUpgradeFromPreviousRelease` passed with three regions instead of its five. |
+
+These tests were run on the present code only. That they failed before rests on each bug's file.
+The upgrade test needs more than the two cores that it had. With five regions, one run failed at its last restart, after the upgrade, and another was stopped. The dev cluster's process had used up its 20,000 file
+descriptors in the first, and had reached 15,000 in the second. That one showed saturated cores and handshakes that timed out, as in an [overload of its proxies](bugs/relay-probes-prolong-proxy-overload.md).
+
 ## Tests
 
 `TestOpeningNeedsTheReplayOfEveryClosedRegion`, `TestOpenRegionListsALostWriteWithoutWaitingForAPeer`, `TestReplayCompletesARestrictedRegionWithoutChangingABalance` and, on real processes,

@@ -101,8 +101,8 @@ func (f *Forwarder) findLateTimestamp(key postings.AccountKey) (first cut.Timest
 	index := slices.IndexFunc(closures, func(closure accounts.Closure) bool { return closure.DecisionTime < first })
 	if index < 0 || f.isAmbiguous(closures[index:]) ||
 		slices.ContainsFunc(freezes, func(freeze postings.Freeze) bool {
-		return freeze.Timestamp < first || f.Cluster.IsClosed(freeze.Origin)
-	}) {
+			return freeze.Timestamp < first || f.Cluster.IsClosed(freeze.Origin)
+		}) {
 		return 0, accounts.Closure{}
 	}
 	return first, closures[index]
