@@ -238,5 +238,11 @@ func (c *connection) appendHTTP1Header(data []byte, request *Request, part *Resp
 
 // appendFieldValue keeps a value from ending its line, and keeps its length.
 func appendFieldValue(data []byte, value string) []byte {
-	return append(data, strings.ReplaceAll(strings.ReplaceAll(value, "\r", " "), "\n", " ")...)
+	data = append(data, value...)
+	for index := len(data) - len(value); index < len(data); index++ {
+		if data[index] == '\r' || data[index] == '\n' {
+			data[index] = ' '
+		}
+	}
+	return data
 }

@@ -77,6 +77,13 @@ func appendField(data []byte, name, value string) []byte {
 	return appendFieldValue(appendStringSize(data, len(value)), value)
 }
 
+func appendFields(data []byte, fields []Field) []byte {
+	for _, field := range fields {
+		data = appendField(data, field.Name, field.Value)
+	}
+	return data
+}
+
 // sendHeaderLocked sends fields as a trailer or an interim response, or as the header of first if that is not nil.
 func (h *http2Connection) sendHeaderLocked(request *Request, first *Response, fields []Field, flags http2.Flags) {
 	block := make([]byte, 0, 512)
@@ -93,8 +100,10 @@ func (h *http2Connection) sendHeaderLocked(request *Request, first *Response, fi
 			block = appendField(block, "content-length", strconv.Itoa(len(first.Body)))
 		}
 	}
-	for _, field := range fields {
-		block = appendField(block, field.Name, field.Value)
+	if first != nil && first.encodedHeader != nil {
+		block = append(block, first.encodedHeader...)
+	} else {
+		block = appendFields(block, fields)
 	}
 	kind := http2.FrameHeaders
 	for ; len(block) > maxFrameSize; kind, flags, block = http2.FrameContinuation, 0, block[maxFrameSize:] {

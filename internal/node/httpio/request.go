@@ -44,6 +44,15 @@ type Response struct {
 	IsLast  bool
 	// MaxDelay is how long the part may wait for the response to another open request of its connection, to share its packet.
 	MaxDelay time.Duration
+
+	// encodedHeader is Header in HPACK, or nil.
+	encodedHeader []byte
+}
+
+// EncodeHeader returns r, whose Header must no longer change. It makes a response that is sent many times cheaper.
+func (r *Response) EncodeHeader() *Response {
+	r.encodedHeader = appendFields(nil, r.Header)
+	return r
 }
 
 // Request is one exchange on a connection. Its methods are safe for concurrent use.

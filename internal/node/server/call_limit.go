@@ -112,7 +112,7 @@ func (s *service) getLimitError() *limitError {
 		return last
 	}
 	err := addRetryInfo(ConvertError(callLimitFailure), retryDelay)
-	next := &limitError{status.Convert(err), retryDelay, newStatusResponse(nil, nil, err), convertErrorToResponse(err)}
+	next := &limitError{status.Convert(err), retryDelay, newStatusResponse(nil, nil, err).EncodeHeader(), convertErrorToResponse(err).EncodeHeader()}
 	s.lastLimitError.Store(next)
 	return next
 }

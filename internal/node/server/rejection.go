@@ -26,11 +26,12 @@ type scheduledRejection struct {
 
 // scheduleRejection runs task after beginRejectionDelay.
 func (s *service) scheduleRejection(request *httpio.Request, task httpio.Task, startTime time.Time, timeout time.Duration) {
-	delay, now := s.beginRejectionDelay(startTime, timeout), s.getUptime()
+	delay := s.beginRejectionDelay(startTime, timeout)
 	if delay <= 0 {
 		task.Run()
 		return
 	}
+	now := s.getUptime()
 	endTime := now + delay
 	if delay > 2*rejectionGrid {
 		endTime = endTime.Truncate(rejectionGrid)
