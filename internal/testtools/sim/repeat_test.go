@@ -233,6 +233,23 @@ func TestReplayKeepsThePrefixOfEachAnswer(t *testing.T) {
 	}
 }
 
+func TestReplayOfASummarizedTransactionListsItsDuplicate(t *testing.T) {
+	t.Parallel()
+	const text = `create_transaction {id: "@.crossed" legs {from: "us.a" to: "us.b" amount: 3} legs {from: "us.c" to: "us.b" amount: 1}}`
+	f := startReplayFixture(t, `create_account {id: "us.c" currency: "USD" opening_balance: 1}`)
+	record := &replayedWrite{operation: f.parseMessage(regionUS, text), answer: f.requireAnswer(regionUS, text, "us.crossed")}
+	f.summarizeAndRestore()
+	f.confirmWrites(regionEU, `deposit {account_id: "us.a" id: "eu.funds" amount: 3}`, `deposit {account_id: "us.c" id: "eu.funds" amount: 1}`)
+	f.requireAnswer(regionEU, text, "eu.crossed")
+	require.Empty(t, f.replayLines(record))
+	f.openRegion(regionUS)
+	f.runFor(time.Second)
+	require.Equal(t, "8", f.readAccount("us.b").Balance)
+	for region := range f.regions {
+		require.Equal(t, []string{"eu.crossed us.crossed"}, f.listDuplicates(region))
+	}
+}
+
 func TestReplayFindsAnUnansweredHoldAndFollowUpThatHaveSurvived(t *testing.T) {
 	t.Parallel()
 	f := startReplayFixture(t)

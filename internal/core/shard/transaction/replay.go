@@ -27,6 +27,8 @@ func (a *attempt) describeReplayedPart(request *wire.Request) {
 	request.Replay.ReturningAmount = source.Replay.ReturningAmounts[request.Account]
 	request.Terms.Annotation, request.Terms.Transaction = source.Terms.Annotation, proto.CloneOf(a.Transaction)
 	request.Terms.Transaction.RightsUnreachable = source.Terms.Transaction.RightsUnreachable
+	// The feed finds the duplicates of a recorded part by this flag.
+	request.Terms.MatchAnyRegion, request.Terms.IsPrefixSelected = source.Terms.MatchAnyRegion, source.Terms.MatchAnyRegion
 	request.Terms.Reservation.IsInEffect = request.Amount == 0 && a.findSurvivor() >= 0
 }
 
