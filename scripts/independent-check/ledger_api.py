@@ -8,6 +8,7 @@ import sys
 import time
 from collections import defaultdict
 from datetime import datetime, timezone
+from functools import cache
 from typing import Any
 
 Json = dict[str, Any]
@@ -48,6 +49,7 @@ def format_time(unix_seconds: float) -> str:
     return datetime.fromtimestamp(unix_seconds, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
+@cache
 def parse_nanoseconds(text: str) -> int:
     """Returns an RFC 3339 time in UTC as nanoseconds since 1970."""
     seconds, fraction = normalize_time(text).split(".")

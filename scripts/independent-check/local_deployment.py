@@ -116,8 +116,9 @@ class Deployment(contextlib.AbstractContextManager):
     def build_node_command(self, node: str, subcommand: str) -> list[str | Path]:
         return [self.binary, subcommand, "--config", self.directory / node / "cluster.json", "--name", node, "--data-dir", self.directory / node / "data"]
 
-    def run_command(self, *arguments: str | Path, check: bool = True) -> str:
-        return subprocess.run([self.binary, *arguments, "--endpoints", self.endpoints_path], check=check, stdout=subprocess.PIPE, text=True, timeout=180).stdout
+    def run_command(self, *arguments: str | Path, check: bool = True, timeout_seconds: float = 180) -> str:
+        return subprocess.run([self.binary, *arguments, "--endpoints", self.endpoints_path], check=check, stdout=subprocess.PIPE, text=True,
+                              timeout=timeout_seconds).stdout
 
     def log_fault(self, *words: str) -> contextlib.AbstractContextManager[None]:
         return log_fault(self.record_directory, *words)

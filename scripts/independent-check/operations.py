@@ -6,6 +6,8 @@ Usage: operations.py ESCROWDB_BINARY NEW_DIRECTORY SCENARIO SEED. Exits with 1 o
   faults      nodes are killed, stopped, paused and lose their disks, regions crash and are cut off
   replay      a region is cut off, destroyed, restored, read, replayed and opened
   no-replay   every write has two_regions; a connected region is destroyed, restored, and opened without a replay
+  backfill    as replay, but the other regions have a partition's writes only as net changes
+  total-loss  all regions are destroyed, restored from an earlier backup, replayed and opened
 """
 import contextlib
 import json
@@ -30,8 +32,10 @@ from operations_readers import RegionReaders
 from remote_session import Session, load_calls
 
 REGIONS = ["us", "eu", "ap"]
-TOPOLOGY = {"regions": REGIONS, "links": [{"between": pair, "round_trip_ms": round_trip_ms, "jitter_ms": 5}
-                                          for pair, round_trip_ms in ((["us", "eu"], 80), (["us", "ap"], 180), (["eu", "ap"], 160))]}
+LINKS: list[Json] = [{"between": pair, "round_trip_ms": round_trip_ms, "jitter_ms": 5}
+                     for pair, round_trip_ms in ((["us", "eu"], 80), (["us", "ap"], 180), (["eu", "ap"], 160))]
+# At this bandwidth, the backfill of a partition of 15 s takes several seconds.
+NARROW_LINK = {"bandwidth_mbit_s": 16}
 processes = multiprocessing.get_context("fork")
 
 
@@ -60,6 +64,7 @@ class Scenario:
         self.deployment, self.rng = deployment, random.Random(seed)
         self.session = Session(deployment.endpoints_path, deployment.record_directory, "operations")
         self.has_client_failed = False
+        self.earliest_cut_off = time.time() + 5
 
     @contextlib.contextmanager
     def run_in_each_region(self, function: Callable[[str], None]) -> Iterator[None]:
@@ -133,24 +138,25 @@ class Scenario:
                 self.deployment.run_command("cluster", "wait")
                 self.export_balances(self.rng.choice(REGIONS), format_time(time.time() - 2))
 
-    def destroy_region(self, region: str) -> None:
-        with self.deployment.log_fault("destroy", region):
-            self.deployment.apply_node_fault("kill", region)
-            self.deployment.delete_disks(region)
+    def destroy_regions(self, *regions: str) -> None:
+        with self.deployment.log_fault("destroy", *regions):
+            self.deployment.apply_node_fault("kill", *regions)
+            self.deployment.delete_disks(*regions)
 
-    def restore_region(self, region: str) -> None:
-        with self.deployment.log_fault("start", region):
-            self.deployment.run_command("restore", region, "--accept-data-loss")
-        shutil.copy(max(self.deployment.data_directory.glob("restore-*/output/report.json"), key=lambda path: path.stat().st_mtime),
-                    self.deployment.record_directory / f"report-{region}.json")
+    def restore_regions(self, regions: list[str], *flags: str | Path) -> None:
+        with self.deployment.log_fault("start", *regions):
+            self.deployment.run_command("restore", *regions, "--accept-data-loss", *flags)
+        shutil.copy(next(self.deployment.data_directory.glob("restore-*/output/report.json")), self.deployment.record_directory / "report-restore.json")
         self.deployment.run_command("audit")
-        RegionReaders(self.session, region, load_calls(self.deployment.record_directory)).read_survivors()
-        self.record_command("early_open", "open", region)
+        calls = load_calls(self.deployment.record_directory)
+        for region in regions:
+            RegionReaders(self.session, region, calls).read_survivors()
+        self.record_command("early_open", "open", *regions)
 
-    def open_region(self, region: str, *flags: str) -> None:
-        with self.deployment.log_fault("open", region):
-            self.deployment.run_command("open", region, *flags)
-        time.sleep(10)
+    def open_regions(self, *regions_and_flags: str) -> None:
+        with self.deployment.log_fault("open", *set(regions_and_flags) & set(REGIONS)):
+            self.deployment.run_command("open", *regions_and_flags)
+        time.sleep(6)
 
     def replay_record(self, label: str) -> None:
         path = self.deployment.directory / "writes.jsonl"
@@ -163,36 +169,64 @@ class Scenario:
             self.interrupt_nodes("kill", *self.pick_nodes())
             with self.deployment.isolate_region(region):
                 time.sleep(8)
-                self.destroy_region(region)
-            self.restore_region(region)
+                self.destroy_regions(region)
+            self.restore_regions([region])
             self.replay_record("replay")
             self.replay_record("second_replay")
-            self.open_region(region)
+            self.open_regions(region)
 
     def lose_region_without_replay(self) -> None:
         region = self.rng.choice(REGIONS)
         with self.record_load(is_always_durable=True):
             self.interrupt_nodes("kill", *self.pick_nodes())
-            self.destroy_region(region)
-            self.restore_region(region)
-            self.open_region(region, "--accept-data-loss")
+            self.destroy_regions(region)
+            self.restore_regions([region])
+            self.open_regions(region, "--accept-data-loss")
+
+    def lose_region_during_backfill(self) -> None:
+        region = self.rng.choice(REGIONS)
+        with self.record_load(writes_backlog=True):
+            with self.deployment.log_fault("last_copy", region):
+                pass
+            with self.deployment.isolate_region(region):
+                time.sleep(15)
+            time.sleep(2.5)
+            with self.deployment.isolate_region(region):
+                time.sleep(2)
+                self.destroy_regions(region)
+            self.restore_regions([region])
+            self.replay_record("replay")
+            self.open_regions(region)
+            self.earliest_cut_off = time.time()
+
+    def lose_all_regions(self) -> None:
+        backup_directory = self.deployment.directory / "backup"
+        with self.record_load():
+            with self.deployment.log_fault("last_copy", *REGIONS):
+                self.deployment.run_command("backup", "--region", self.rng.choice(REGIONS), backup_directory)
+            self.cut_off_region(4, lambda: None)
+        self.destroy_regions(*REGIONS)
+        self.restore_regions(REGIONS, "--from", backup_directory)
+        self.replay_record("replay")
+        self.open_regions(*REGIONS)
 
     def record_state(self) -> None:
         time.sleep(SETTLE_SECONDS)
         calls = load_calls(self.deployment.record_directory)
         with self.run_in_each_region(lambda region: RegionReaders(self.session, region, calls).read_state()):
-            cut_off = format_time(self.rng.uniform(calls[0]["start"] + 5, calls[-1]["end"]))
+            cut_off = format_time(self.rng.uniform(self.earliest_cut_off, calls[-1]["end"]))
             for region in REGIONS:
                 self.export_balances(region, cut_off)
 
 
 def main() -> None:
-    scenarios = {"faults": Scenario.inject_faults, "replay": Scenario.lose_region_and_replay, "no-replay": Scenario.lose_region_without_replay}
+    scenarios = {"faults": Scenario.inject_faults, "replay": Scenario.lose_region_and_replay, "no-replay": Scenario.lose_region_without_replay,
+                 "backfill": Scenario.lose_region_during_backfill, "total-loss": Scenario.lose_all_regions}
     if len(sys.argv) != 5 or sys.argv[3] not in scenarios:
         sys.exit(__doc__)
     directory = Path(sys.argv[2])
     deployment = DevDeployment(sys.argv[1], directory, "--topology", directory / "topology.json", "--local-history", "16MiB")
-    (directory / "topology.json").write_text(json.dumps(TOPOLOGY))
+    (directory / "topology.json").write_text(json.dumps({"regions": REGIONS, "links": [link | NARROW_LINK if sys.argv[3] == "backfill" else link for link in LINKS]}))
     with deployment:
         scenario = Scenario(deployment, int(sys.argv[4]))
         scenarios[sys.argv[3]](scenario)

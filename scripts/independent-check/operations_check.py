@@ -29,8 +29,10 @@ REQUIRED_RULES = ["account_closed", "account_frozen", "atomic_forwarding", "atom
 REQUIRED_FEATURES = ["transactions with 8 payers", "remainders moved", "rights_unreachable", "two_regions confirmed", "two_regions refused", "concurrent closures",
                      "cycles", "forwarding transfers", "duplicates of a copy", "rewinds for invalid_field"]
 REQUIRED_PARTITION_FEATURES = ["not_replicated"]
-REQUIRED_RESTORE_FEATURES = ["two_regions answers in the last 3 s of a lost region", "rewinds for feed_restored"]
+REQUIRED_RESTORE_FEATURES = ["rewinds for feed_restored"]
+REQUIRED_REGION_LOSS_FEATURES = ["two_regions answers in a loss period"]
 REQUIRED_REPLAY_FEATURES = ["lost transactions", "lost closures"]
+REQUIRED_BACKFILL_FEATURES = ["summarized copies"]
 
 
 def check_outcomes(history: OperationHistory) -> None:
@@ -87,14 +89,17 @@ def check_feed(history: OperationHistory, region: str, feed: list[Json]) -> None
                 for account in {write["account"]} | (list_debited_payers(write) if write["kind"] == "transactions" else set())}
     own_changes = [change for change in feed if change["kind"] != "duplicate" and not is_forwarding(change) and not (history.restores and is_repair(change["id"]))]
     counts = Counter((change["account_id"], change["id"]) for change in own_changes)
-    repeated = [key for key, count in counts.items() if count > 1 + history.repaired_part_counts[key[1]]]
-    require("feed_exactly_once", set(counts) == expected and not repeated, region, set(counts) - expected, expected - set(counts), repeated)
+    # With summaries, a restore releases the open holds, and the replay reserves them again.
+    released_ids = {change["related_id"] for change in feed if change["kind"] == "hold_void" and is_repair(change["id"])}
+    repeated = [key for key, count in counts.items() if count > 1 + history.repaired_part_counts[key[1]] + (key[1] in released_ids)]
+    missing = {key for key in expected - set(counts) if key[1] not in history.summarizable_ids}
+    require("feed_exactly_once", set(counts) <= expected and not missing and not repeated, region, set(counts) - expected, missing, repeated)
     change_ids = Counter(change["change_id"] for change in feed)
     require("equal_change_ids", change_ids == Counter({change["change_id"] for change in history.feed}), region, change_ids.most_common(1))
     for change in own_changes:
-        if (write := history.writes.get(change["id"])) and write["id"] not in history.replayable_ids:
+        if (write := history.writes.get(change["id"])) and write["id"] not in history.replayable_ids and write["id"] not in released_ids:
             require("change_has_timestamp", parse_nanoseconds(change["time"]) == int(write["response"]["timestamp"]), region, change, write["response"])
-    check_whole_transactions(feed, region, has_parts=bool(history.restores))
+    check_whole_transactions(history, feed, region)
 
 
 def check_state(history: OperationHistory) -> None:
@@ -109,21 +114,27 @@ def check_state(history: OperationHistory) -> None:
             require("feed_rebuilds_account", all(int(account[field]) == value for field, value in fields.items()), call["region"], fields, account)
     audits = [call["response"] for call in history.select_calls("audit", phase="final")]
     require("equal_audits", audits == audits[:1] * len(history.regions), audits)
-    if not history.repairs:
+    if not history.repairs and not history.summarizable_ids:
         payment_count = sum(len(list_debited_payers(write)) if write["kind"] == "transactions"
                             else write["kind"] in ("deposits", "withdrawals", "transfers", "captures", "refunds") for write in history.confirmed)
         require("audit_payment_count", int(audits[0]["payment_count"]) == payment_count, payment_count, audits[0])
 
 
 def check_statements(history: OperationHistory) -> None:
+    def get_key(write_id: str) -> str:
+        """Only the sum of repairs, summaries and the writes that those may have is known."""
+        return "" if is_repair(write_id) or write_id in history.summarizable_ids or history.summarizable_ids and "~" in write_id else write_id
+
     statements: dict[tuple[str, str], list[Json]] = defaultdict(list)
     for call in history.select_calls("statement"):
         statements[call["region"], call["response"]["account_id"]] += call["response"]["entries"]
     for (region, account), entries in statements.items():
         actual: Counter[str] = Counter()
         for entry in entries:
-            actual["" if is_repair(entry["payment_id"]) else entry["payment_id"]] += int(entry["amount"])
-        expected = Counter({write["id"]: amount for write, amount in history.postings[account]})
+            actual[get_key(entry["payment_id"])] += int(entry["amount"])
+        expected: Counter[str] = Counter()
+        for write, amount in history.postings[account]:
+            expected[get_key(write["id"])] += amount
         require("statement_exactly_once", actual == expected, region, account, {key for key in actual | expected if actual[key] != expected[key]})
         balances = list(itertools.accumulate(int(entry["amount"]) for entry in entries))
         require("running_balance", balances == [int(entry["balance"]) for entry in entries] and min(balances, default=0) >= 0, region, account)
@@ -134,7 +145,8 @@ def check_coverage(history: OperationHistory) -> None:
     for rule in REQUIRED_RULES:
         require("rule_exercised", check_counts[rule] > 0, rule)
     for feature in (REQUIRED_FEATURES + REQUIRED_PARTITION_FEATURES * bool(history.partitions) + REQUIRED_RESTORE_FEATURES * bool(history.restores)
-                    + REQUIRED_REPLAY_FEATURES * bool(history.calls_by_label["replay"])):
+                    + REQUIRED_REGION_LOSS_FEATURES * (len(history.restores) == 1) + REQUIRED_REPLAY_FEATURES * bool(history.calls_by_label["replay"])
+                    + REQUIRED_BACKFILL_FEATURES * (len(history.partitions) > 1 and bool(history.restores))):
         require("rule_exercised", feature_counts[feature] > 0, feature)
 
 

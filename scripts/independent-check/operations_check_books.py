@@ -1,6 +1,7 @@
 """The rules of docs/warehouses.md."""
 import csv
 import io
+import re
 import struct
 from collections import Counter, defaultdict
 from functools import cache
@@ -55,7 +56,7 @@ def check_listing(history: OperationHistory, pages: list[Json]) -> None:
             and all(page["response"]["time"] == cut_off for page in pages), pages)
     if "phase" in last:
         require("idle_listing_is_final", last["response"]["final"], last)
-    if last["response"]["next_page_token"] or history.may_show_lost_writes(last):
+    if last["response"]["next_page_token"] or history.may_show_lost_writes(last) or history.may_be_inside_summary(cut_off):
         return
     feature_counts["final listings" if last["response"]["final"] else "provisional listings"] += 1
     if last["response"]["final"]:
@@ -72,13 +73,17 @@ def check_listing(history: OperationHistory, pages: list[Json]) -> None:
 
 
 def check_past_balances(history: OperationHistory) -> None:
+    for call in history.calls_by_label["listing"] + history.calls_by_label["past_balance"]:
+        is_excused = (overlaps(call, history.restores, call["region"]) if "page_token" in call["path"]
+                      else any(map(history.may_be_inside_summary, re.findall(r"time=([^&]+)", call["path"]))))
+        require("past_time_is_readable", call["status"] != 400 or is_excused, call)
     listings = defaultdict(list)
     for call in history.select_calls("listing"):
         listings[call["listing"]].append(call)
     for pages in listings.values():
         check_listing(history, pages)
     for call in history.select_calls("past_balance"):
-        if (response := call["response"])["final"] and not history.may_show_lost_writes(call):
+        if (response := call["response"])["final"] and not history.may_show_lost_writes(call) and not history.may_be_inside_summary(response["time"]):
             check_finality(history, call, response["time"])
             require("final_balance", int(response["balance"]) == history.compute_balances_at(response["time"]).get(response["account_id"], 0), call)
 
@@ -154,4 +159,7 @@ def check_consumers(history: OperationHistory) -> None:
         check_consumer(history, calls)
     for region, start_time in {call["region"]: parse_nanoseconds(call["start_time"]) for call in history.select_calls("feed_suffix")}.items():
         expected = [change for change in history.feeds[region] if parse_nanoseconds(change["time"]) >= start_time]
-        require("feed_from_start_time", group_by_account(history.collect_changes("feed_suffix", region)) == group_by_account(expected), region, start_time)
+        # A replayed closure is selected by the time of its replay.
+        actual = [change for change in history.collect_changes("feed_suffix", region)
+                  if change["kind"] != "closure" or change["id"] not in history.replayable_ids or parse_nanoseconds(change["time"]) >= start_time]
+        require("feed_from_start_time", group_by_account(actual) == group_by_account(expected), region, start_time)

@@ -84,11 +84,10 @@ def check_transactions(history: OperationHistory) -> None:
             require("frozen_balance_constant", call["response"]["frozen"] and call["response"]["balance"] == first_balance, first_balance, call)
 
 
-def check_whole_transactions(changes: list[Json], context: object, has_parts: bool = False) -> None:
-    """With has_parts, a restore may have posted a transaction's parts at different times."""
+def check_whole_transactions(history: OperationHistory, changes: list[Json], context: str) -> None:
     changes_by_id = defaultdict(list)
     for change in changes:
-        if "transaction" in change:
+        if "transaction" in change and change["id"] not in history.summarizable_ids:
             changes_by_id[change["id"]].append(change)
     for parts in changes_by_id.values():
         effects: Counter[str] = Counter()
@@ -96,7 +95,7 @@ def check_whole_transactions(changes: list[Json], context: object, has_parts: bo
             effects.update(compute_change_effects(part))
         expected = compute_effects({"kind": "transactions", "body": {}, "account": "", "response": parts[0]}, {})
         require("whole_transaction_in_feed", effects == Counter(expected) and all(part["transaction"] == parts[0]["transaction"] for part in parts)
-                and (has_parts or len({part["time"] for part in parts}) == 1), context, parts)
+                and (parts[0]["id"] in history.replayable_ids or len({part["time"] for part in parts}) == 1), context, parts)
 
 
 def check_durability(history: OperationHistory) -> None:
@@ -117,19 +116,20 @@ def check_durability(history: OperationHistory) -> None:
 def check_survivors(history: OperationHistory, region: str, loss_time: float) -> None:
     """Checks what region has after its restore, before any replay."""
     changes = history.collect_changes("surviving_feed", region)
-    check_whole_transactions(changes, "before the replay", has_parts=True)
+    check_whole_transactions(history, changes, "before the replay")
     effects: dict[str, Counter[str]] = defaultdict(Counter)
     for change in changes:
         effects[change["id"]].update(compute_change_effects(change))
     lookups = {call["path"].split("/")[-1]: call for call in history.calls_by_label["survivor"]}
-    repaired_ids = {repair["payment_id"] for repair in history.repairs}
+    repaired_ids = {repair.get("payment_id") for repair in history.repairs}
     feature_counts.update("repairs of kind " + repair["kind"] for repair in history.repairs)
     for write in (write for write in history.writes.values() if write["owner"] == region and write["start"] < loss_time):
-        if not any(call["response"].get("replicated_regions") and call["start"] < loss_time for call in history.attempts[write["id"]]):
+        is_durable = any(call["response"].get("replicated_regions") and call["start"] < loss_time for call in history.attempts[write["id"]])
+        if not is_durable or len(history.restores) == len(history.regions):
             if write["status"] == 200 and write["end"] < loss_time and write["id"] not in effects:
                 feature_counts["lost " + write["kind"]] += 1
             continue
-        feature_counts["two_regions answers in the last 3 s of a lost region"] += overlaps(write, history.loss_periods)
+        feature_counts["two_regions answers in a loss period"] += overlaps(write, history.loss_periods)
         for kept in [write] + [history.writes[write[field]] for field in ["funding_id"] if field in write and write["status"] == 200]:
             is_whole = (kept["id"] in effects) == (kept["status"] == 200) and kept["id"] not in repaired_ids
             require("survives_without_replay", is_whole and (kept["status"] == 402 or effects[kept["id"]] == Counter(compute_effects(kept, history.writes))), kept)
@@ -153,6 +153,8 @@ def check_closures(history: OperationHistory) -> None:
     times = {change["id"]: parse_nanoseconds(change["time"]) for change in history.feed if change["kind"] == "closure"}
     latest = {account: max(closures, key=lambda closure: int(closure["response"]["timestamp"])) for account, closures in history.closures.items()}
     feature_counts.update({"closures": len(latest), "concurrent closures": sum(len(closures) > 1 for closures in history.closures.values())})
+    for group in {account.rpartition("-")[0] for account in history.summarized_forwardings}:
+        require("summarized_forwarding_balances", sum(amount for account, amount in history.summarized_forwardings.items() if account.startswith(group)) == 0, group)
     freezes = {(write["kind"], write["account"]): write for write in history.confirmed if write["kind"] in ("freezes", "unfreezes")}
     for change in filter(is_forwarding, history.feed):
         account = change["account_id"]
@@ -221,23 +223,30 @@ def check_duplicates(history: OperationHistory, region: str, feed: list[Json], c
     for index, change in enumerate(feed):
         if change["kind"] != "duplicate" and change["account_id"] == accounts.get(change["id"]):
             positions.setdefault(change["id"], index)
+    # The feed does not tell the order of these names' copies, so only their duplicates' number is checked.
+    summarized_names = {get_name(write_id) for write_id in accounts.keys() & history.summarizable_ids}
     expected: Counter[tuple[str, str]] = Counter()
     earlier_ids = {}
     for name, writes in copies.items():
-        ids = sorted((write["id"] for write in writes if write["id"] in positions), key=lambda write_id: parse_nanoseconds(feed[positions[write_id]]["time"]))
-        expected.update((write_id, "") for write_id in ids[1:])
-        earlier_ids.update({write_id: ids[:index] for index, write_id in enumerate(ids)})
+        ids = [write["id"] for write in writes if write["status"] == 200]
+        if name in summarized_names:
+            expected.update((name, "") for _ in ids[1:])
+            feature_counts["summarized copies"] += region == history.regions[0] and len(ids) > 1 and not positions.keys() >= set(ids)
+        else:
+            ids = sorted(positions.keys() & ids, key=lambda write_id: parse_nanoseconds(feed[positions[write_id]]["time"]))
+            expected.update((write_id, "") for write_id in ids[1:])
+            earlier_ids.update({write_id: ids[:index] for index, write_id in enumerate(ids)})
         if any(reversal["owner"] != writes[0]["owner"] for reversal in copies.get(name + "-reversal", [])) and writes[0]["status"] == 200:
-            expected[writes[0]["id"], "hold_closed"] += 1
+            expected[name if name in summarized_names else writes[0]["id"], "hold_closed"] += 1
     duplicates = [(index, change) for index, change in enumerate(feed) if change["kind"] == "duplicate"]
-    actual = Counter((change["id"], change["reason"]) for _, change in duplicates)
+    actual = Counter((name if (name := get_name(change["id"])) in summarized_names else change["id"], change["reason"]) for _, change in duplicates)
     require("duplicates_in_feed", actual == expected, region, actual - expected, expected - actual)
     for index, change in duplicates:
         feature_counts["duplicates " + (change["reason"] or "of a copy")] += region == history.regions[0]
-        if not change["reason"]:
+        if not change["reason"] and get_name(change["id"]) not in summarized_names:
             require("duplicate_follows_writes", change["related_id"] in earlier_ids.get(change["id"], []) and change["amount"] == "0"
                     and index > max(positions[change["id"]], positions[change["related_id"]]), region, change)
     for call in history.select_calls("duplicate_lookup"):
         write_id, _, query = call["path"].split("/")[-1].partition("?")
-        if call["region"] == region:
+        if call["region"] == region and get_name(write_id) not in summarized_names:
             require("duplicate_lookup", [call["response"].get("id" if query else "duplicate_of")] == earlier_ids.get(write_id, [])[:1], earlier_ids.get(write_id), call)

@@ -8,7 +8,7 @@ from functools import cached_property, partial
 from pathlib import Path
 
 from ledger_api import Json, parse_nanoseconds
-from remote_history import REPLICATION_SECONDS, BalanceBounds, Fault, History, Interval, load_faults, load_repairs, overlaps
+from remote_history import BalanceBounds, Fault, History, load_faults, load_repairs, overlaps
 from remote_session import load_calls
 
 FORWARDING_ID_PATTERN = r"[a-z]+\.forward~\w+"
@@ -57,7 +57,6 @@ class OperationHistory(History):
         super().__init__(assign_answered_ids(calls), faults, repairs)
         # A region whose majority is paused replicates nothing.
         self.disconnections = sorted(self.disconnections + self.pauses)
-        self.loss_periods = [Interval(self.widen_to_partition(restore).start - REPLICATION_SECONDS, restore.end, restore.target) for restore in self.restores]
         self.feeds = {region: self.collect_changes("feed", region) for region in self.regions}
         self.feed = self.feeds[self.regions[0]]
         self.closures: dict[str, list[Json]] = defaultdict(list)
@@ -69,11 +68,26 @@ class OperationHistory(History):
             start = min((closure["start"] for closure in self.closures.get(change["account_id"], [])), default=math.inf)
             for account, amount in compute_change_effects(change).items():
                 self.postings[account].append(({"id": change["id"], "start": start, "end": math.inf}, amount))
+        # The feed has only the sums of these writes, or of some of their legs.
+        self.summarizable_ids = self.replayable_ids if any(change["kind"] == "summary" for change in self.feed) else set()
+        self.summarized_forwardings = self.compute_summarized_forwardings() if self.summarizable_ids else {}
+        for account, amount in self.summarized_forwardings.items():
+            self.postings[account].append(({"id": "forward~", "start": -math.inf, "end": math.inf}, amount))
         # An attempt of a reversal that has raced its hold may have taken effect under a second prefix, of which its client has no answer.
         reversals = {get_name(write["id"]): write for write in self.confirmed if write["body"].get("allow_missing")}
         self.unanswered_reversals = [reversals[get_name(change["id"])] | {"id": change["id"], "owner": change["id"].split(".")[0]} for change in self.feed
                                      if change["kind"] == "hold_void" and get_name(change["id"]) in reversals and change["id"] not in self.writes]
         self.bounds: dict[tuple[str, str], BalanceBounds] = {}
+
+    def compute_summarized_forwardings(self) -> dict[str, int]:
+        """Returns what the feed has beyond the known postings, for the accounts of closures. check_closures requires that this cancels out."""
+        accounts = {account for closures in self.closures.values() for closure in closures for account in (closure["account"], closure["body"]["successor"])}
+        return {account: difference for account in accounts
+                if (difference := self.balance_histories[account][1][-1] - sum(amount for _, amount in self.postings[account]))}
+
+    def may_be_inside_summary(self, cut_off: str) -> bool:
+        seconds = parse_nanoseconds(cut_off) / 1e9
+        return bool(self.summarizable_ids) and overlaps({"start": seconds, "end": seconds}, self.loss_periods)
 
     def collect_changes(self, label: str, region: str) -> list[Json]:
         return [change for call in self.select_calls(label) if call["region"] == region for change in call["response"]["changes"]]

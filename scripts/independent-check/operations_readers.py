@@ -81,7 +81,9 @@ class RegionReaders:
         cut_off, partition_count = format_time(time.time() - random.uniform(0, 3)), random.choice([2, 3, 7, 16])
         self.list_accounts(random.choice([cut_off, cut_off, ""]), random.choice(["", f"{random.randrange(partition_count)}/{partition_count}"]))
         account = format_account(random.choice(self.session.regions), random.choice(["poor0", "rich1-eur", "wallet", "shop", "card"]))
-        self.session.send_request(self.region, f"accounts/{account}/balance?time={cut_off}", label="past_balance", expected_statuses=[200, 404])
+        self.session.send_request(self.region, f"accounts/{account}/balance?time={cut_off}", label="past_balance", expected_statuses=[200, 400, 404])
+
+    def read_audit(self) -> None:
         self.session.send_request(self.region, "audit", label="audit")
 
     def read_statuses(self) -> None:
@@ -89,7 +91,7 @@ class RegionReaders:
             self.session.send_request(self.region, "status", label="status", node=node, reduce_response=summarize_status)
 
     def list_steps(self) -> list[tuple[Callable[[], None], float]]:
-        return [(self.follow_feed, 0.1), (self.follow_feed_in_any_region, 0.15), (self.read_books, 0.5), (self.read_statuses, 1)]
+        return [(self.follow_feed, 0.1), (self.follow_feed_in_any_region, 0.15), (self.read_books, 0.5), (self.read_audit, 0.5), (self.read_statuses, 1)]
 
     def read_feed(self, query: str = "", **annotations: Any) -> list[Json]:
         changes = []

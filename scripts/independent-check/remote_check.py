@@ -254,9 +254,9 @@ def rebuild_accounts(changes: list[Json]) -> dict[str, Json]:
     accounts: dict[str, Json] = defaultdict(lambda: {"balance": 0, "held": 0, "frozen": 0})
     for change in changes:
         account, kind, amount = accounts[change["account_id"]], change["kind"], int(change["amount"])
-        account["held"] += {"hold": amount, "capture": int(change.get("excess", 0)) - amount}.get(kind, 0) - int(change["released"])
+        account["held"] += {"hold": amount, "capture": int(change.get("excess", 0)) - amount}.get(kind, 0) - int(change["released"]) + int(change.get("held_change", 0))
         account["frozen"] += {"freeze": 1, "unfreeze": -1}.get(kind, 0)
-        if kind in ("opening", "deposit"):
+        if kind in ("opening", "deposit", "summary"):
             account["balance"] += amount
         elif kind in ("withdrawal", "transfer", "refund", "capture"):
             account["balance"] -= amount

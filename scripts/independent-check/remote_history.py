@@ -109,8 +109,8 @@ class History:
         self.restores = self.find_intervals("destroy", "open")
         self.disconnections = sorted(self.partitions + self.region_outages + self.restores)
         # A restore may lose the writes of these periods until their replay, which dates them anew.
-        loss_periods = [Interval(self.widen_to_partition(restore).start - REPLICATION_SECONDS, restore.end, restore.target) for restore in self.restores]
-        self.replayable_ids = {write["id"] for write in self.writes.values() if overlaps(write, loss_periods, write["owner"])}
+        self.loss_periods = [Interval(self.find_loss_start(restore) - REPLICATION_SECONDS, restore.end, restore.target) for restore in self.restores]
+        self.replayable_ids = {write["id"] for write in self.writes.values() if overlaps(write, self.loss_periods, write["owner"])}
         # By ID, the number of parts of a write that a restore has posted. The replay may add one more change with that ID.
         self.repaired_part_counts = Counter(repair["account_id" if repair["kind"] == "opening" else "payment_id"]
                                             for repair in repairs if repair["kind"] in ("debit", "hold", "opening"))
@@ -134,6 +134,10 @@ class History:
     def widen_to_partition(self, outage: Interval) -> Interval:
         return next((Interval(start, max(end + 1, outage.end), target) for start, end, target in self.partitions
                      if target == outage.target and start < outage.start < end), outage)
+
+    def find_loss_start(self, restore: Interval) -> float:
+        """The action last_copy marks the start of the last backup, or of a partition whose backfill the destruction interrupts."""
+        return min([self.widen_to_partition(restore).start, *(fault.start for fault in self.faults if fault[2:] == ("last_copy", restore.target))])
 
     def find_restart_time(self, outage: Interval) -> float:
         return next((fault.start for fault in self.faults if fault[2:] == ("start", outage.target) and fault.start > outage.start), math.inf)

@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
-# Runs jobs of the independent check, and prints one line for each. It fails if any of them does.
+# Runs jobs of the independent check one after the other, and prints one line for each. It fails if any of them does.
 #
-#   [PARALLEL_JOBS=3] [SEED=1] [FIRST_PORT=21000] [OLD_BINARY=...] run-all.sh ESCROWDB_BINARY NEW_DIRECTORY [JOB...]
+#   [SEED=1] [FIRST_PORT=21000] [OLD_BINARY=...] run-jobs.sh ESCROWDB_BINARY NEW_DIRECTORY JOB...
 #
-# A job writes NEW_DIRECTORY/JOB.log, and keeps its directory only if it fails. Each parallel job takes 330 ports from FIRST_PORT.
-# disasters needs SeaweedFS's weed in PATH. upgrade needs the previous release as OLD_BINARY, and is a default job only with that.
+# The jobs are mixed, catch-up, maintenance, cards, features, disasters, upgrade, long-partition, and operations-SCENARIO.
+# Each needs about four cores and 330 ports from FIRST_PORT. It writes NEW_DIRECTORY/JOB.log, and keeps its directory only if it fails.
+# disasters needs SeaweedFS's weed in PATH, and upgrade the previous release as OLD_BINARY.
 set -euo pipefail
 PATH=$(cd "$(dirname "$0")" && pwd):$PATH
-readonly ports_per_job=330
 
 # run_with_store COMMAND... appends the address of a new S3 server to COMMAND.
 run_with_store() {
@@ -39,22 +39,18 @@ run_job() {
   esac
 }
 
-if [ "${1:-}" = --job ]; then
-  binary=$2 job_directory=$3/$4
-  export FIRST_PORT=$((FIRST_PORT + SLOT * ports_per_job))
-  if (run_job "$4") >"$job_directory.log" 2>&1; then
-    rm -rf "$job_directory" "$job_directory.store"
-    echo "passed $4 in $SECONDS s"
-    exit
-  fi
-  echo "FAILED $4 in $SECONDS s: $(tail -n 1 "$job_directory.log" | cut -c 1-300)"
-  exit 1
-fi
-
-[ $# -ge 2 ] || { sed -n '2,7s/^# \?//p' "$0" >&2 && exit 2; }
+[ $# -ge 3 ] || { sed -n '2,8s/^# \?//p' "$0" >&2 && exit 2; }
 export SEED=${SEED:-1} FIRST_PORT=${FIRST_PORT:-21000}
-binary=$(realpath "$1") directory=$(realpath -m "$2") jobs=("${@:3}")
-# The longest jobs are first.
-[ ${#jobs[@]} -gt 0 ] || jobs=(disasters mixed catch-up maintenance ${OLD_BINARY:+upgrade} operations-{faults,replay,no-replay} cards features)
+binary=$(realpath "$1") directory=$(realpath -m "$2") status=0
 mkdir "$directory"
-printf '%s\n' "${jobs[@]}" | xargs -n 1 -P "${PARALLEL_JOBS:-3}" --process-slot-var=SLOT "$BASH" "$0" --job "$binary" "$directory"
+for job in "${@:3}"; do
+  job_directory=$directory/$job SECONDS=0
+  if (run_job "$job") >"$job_directory.log" 2>&1; then
+    rm -rf "$job_directory" "$job_directory.store"
+    echo "passed $job in $SECONDS s"
+  else
+    status=1
+    echo "FAILED $job in $SECONDS s: $(tail -n 1 "$job_directory.log" | cut -c 1-300)"
+  fi
+done
+exit "$status"
