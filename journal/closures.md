@@ -61,7 +61,7 @@ the closure and the freezes under which its own region forwarded. 48 seeds under
 | `closure_accepts_closed_successor` | 3 |
 | `cut_splits_forwarding` | 4 |
 | `replay_forwards_nothing` | 5 |
-| `replayed_freeze_precedes_forwarding` | 7 |
+| `replayed_freeze_precedes_forwarding` | 7, until the replay also forwarded deficits, which hides it there. A scripted restore catches it. |
 | `closed_region_forwards` | A scripted restore catches it. |
 
 ## Wrong guesses

@@ -17,7 +17,8 @@
   every account that was frozen since. Forwarding only what all regions have seen would make the replay exact, but a cut-off region would forward nothing.
 - **Cost.** If the record lacks the funding of a successor's debit, and a predecessor has such a late freeze, the replay takes the amount from the frozen account, and lists nothing. This design was first rejected for that.
   But the region had not been reported as having applied that freeze, unless it is its own, and the alternative fails on a complete record.
-- **Left**, as part of [K6](k06-replay-is-not-exact.md). What no debit has spent follows the restriction, although the lost region may have forwarded it. The table keeps four closures of an account. Several
+- **Left**, as part of [K6](k06-replay-is-not-exact.md). What no debit has spent follows the restriction, although the lost region may have forwarded it. That includes its own lost restriction if the record lacks the
+  earlier closure (`TestReplayOfALostFreezeWhoseClosureHasNoLine`), since asking about every frozen account would cost a call each. The table keeps four closures of an account. Several
   accounts with late closures are assigned to the deficits greedily, which by the code can leave a debit `unfunded`. No seed has shown that.
 - **Tests.** `TestReplayFundsEveryDebitAmongConcurrentClosures` draws histories on both sides of a partition. Before the fix, 67 of 400 seeds failed. After it, 1 of 2,000 did, with six closures of one account, so the
   test now draws at most four, and `TestReplayForwardsUnderTheFirstOfFiveClosures` is expected to fail. `TestReplayForwardsEarlierCreditsWithoutAnotherRegionsRestriction`,

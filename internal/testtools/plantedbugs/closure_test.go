@@ -34,9 +34,6 @@ func init() {
 		plantedBug{"replay_forwards_nothing", "restore", []substitution{
 			{"operator/replay/closure.go", "hasProgress := true; hasProgress;", "hasProgress := false; hasProgress;"},
 		}},
-		plantedBug{"replayed_freeze_precedes_forwarding", "restore", []substitution{
-			{"operator/replay/closure.go", "ends[write] = true", "ends[write] = false"},
-		}},
 	)
 	scenarioBugs = append(scenarioBugs, plantedBug{"closed_region_forwards", "", []substitution{
 		{forwarder, "if !f.Cluster.IsClosed(f.Region) {", "if true {"},
@@ -50,6 +47,9 @@ func init() {
 	}
 	linkBugs["TestReplayFundsEveryDebitAmongConcurrentClosures"] = []plantedBug{
 		{"replay_forwards_to_ambiguous_successor", "", []substitution{{forwarder, " && !f.hasAmbiguousSuccessor(accountID)", ""}}},
+	}
+	linkBugs["TestReplayForwardsAllCreditsBeforeALostRestriction"] = []plantedBug{
+		{"replayed_freeze_precedes_forwarding", "", []substitution{{"operator/replay/closure.go", "ends[write] = true", "ends[write] = false"}}},
 	}
 	linkBugs["TestReplayPassesNoRestrictionThatItsRegionHadApplied"] = []plantedBug{
 		{"replay_passes_applied_freeze", "", []substitution{{lateRestriction, "wasApplied(freeze.Origin, freeze.Timestamp) || ", ""}}},

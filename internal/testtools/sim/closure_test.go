@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -178,6 +179,32 @@ func TestReplayOfACreditAfterARestrictionThatItsRegionHadNotApplied(t *testing.T
 			f.requireReplayedBalances(writes, map[string]string{"us.a": "9000", "us.b": "0", "us.closed": "30"})
 		})
 	}
+}
+
+// The record has the region's own closure and restriction, so the 30 that no debit has spent are forwarded too.
+func TestReplayForwardsAllCreditsBeforeALostRestriction(t *testing.T) {
+	t.Parallel()
+	for name, restriction := range lateRestrictions {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startReplayFixture(t, `create_account {id: "us.closed" currency: "USD"}`)
+			closure := f.confirmWrite(`close_account {account_id: "us.closed" id: "us.closure" successor: "us.b"}`)
+			writes := append(f.confirmForwardedDeposit(), closure, f.confirmWrite(strings.Replace(restriction, `"eu.`, `"us.late-`, 1)))
+			f.loseAndRestore()
+			f.requireReplayedBalances(writes, map[string]string{"us.a": "9000", "us.b": "30", "us.closed": "0"})
+		})
+	}
+}
+
+// The record starts after the closure, so the replay does not know that the freeze has ended a forwarding.
+func TestReplayOfALostFreezeWhoseClosureHasNoLine(t *testing.T) {
+	t.Parallel()
+	f := startClosedReplayFixture(t)
+	writes := append(f.confirmForwardedDeposit(), f.confirmWrite(`freeze_account {account_id: "us.closed" id: "us.freeze"}`))
+	f.loseAndRestore()
+	require.Empty(t, f.replayLines(writes...))
+	balance := f.readAccount("us.b").Balance
+	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Equal(t, "30", balance) })
 }
 
 // Each case has the writes of us before its isolation, and then the lost ones. eu makes its restriction at the element late.
