@@ -85,3 +85,6 @@ A profile of the new code with grpc-go and turns of 1 ms:
 | HTTP/2, authentication, conversion and rendering | 21% |
 
 The last row is all that a faster parser or encoder could shorten. Not built: reading on the poller's goroutine, and an `Execute` stream without its two goroutines. By the profile, each would gain under 5%.
+
+A later profile with grpc-go, at 69 to 78 µs per request on a less loaded machine, had 41% in system calls and 12% in the scheduler. Reading, parsing and submitting a request took 25% with its system call, and rendering its response 7%.
+So no local change reaches 45 µs. Measuring [the backlog](input-backlog.md) showed no cost: 75, 69 and 78 µs against 71, 78 and 68 for gRPC, and 73, 78 and 82 against 90, 107 and 86 for JSON over HTTP/2.

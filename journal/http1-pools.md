@@ -29,6 +29,13 @@ The machine had a load average of up to 290 from other work, so the runs of one 
 
 \* Three consecutive runs, with a p50 of 90 to 140 ms instead of 10. The cause, probably other work on these cores, was not isolated.
 
+The final client then alternated with the old one, both with routes:
+
+| The gateways' share of the core | Before: on time; p99, s | After |
+| --- | --- | --- |
+| About a half | 0.78, 0.97, 0.95; 0.71, 0.04, 0.06 | 0.94, 0.98, 0.93; 0.06, 0.04, 0.06 |
+| A fifth less | 0.24, 0.64, 0.43; 11.3, 3.8, 8.4 | 0.71, 0.81, 0.90; 0.20, 0.20, 0.19 |
+
 - **Wrong guess: the routes are the cause.** The same pool collapsed without them, once its gateways had little spare time.
 - **Wrong guess: a request should use another gateway while its own has no idle connection.** That gained nothing, and gives the leaders more batches. The commit "Experiment: grow bench's bounded HTTP/1.1 pools in the background, and leave a route for an idle connection" has the code.
 

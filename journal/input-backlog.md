@@ -30,3 +30,44 @@ So the queue was in the sockets, where nothing measured it, and the limit had on
 
 An HTTP/2 request is late if its connection has had unread input for over 30 ms, unless it is the first of that input. A backlog is standing after 500 ms in which over an eighth of the requests were late.
 From when a standing backlog exceeds 500 ms, and until it ends, the node rejects late payments and account reads on arrival. Only one-core nodes poll in turns, so the others have no such rule.
+
+A saturated closed loop that has once entered that state, as after a pause, can stay in it. That was seen with the threshold of 200 ms.
+
+## Result
+
+A gateway with TLS shared its core with a busy loop, which left it a fifteenth, in slices 45 ms apart. 50 net/http or grpc-go clients sent half transfers and half reads, with a timeout of 2.5 s.
+Each run measured the capacity with 500 calls in flight for 3 s, and then offered twice that for 10 s, and 40% of it afterwards. `a190e8d1` and the new code alternated. The last three runs of a cell also have the encoded header below.
+
+**The machine's speed varied by a factor of two within seconds, from other work.** The capacities were 2,000 to 3,900 a second, and single seconds exceeded them.
+
+| | Goodput, % of the capacity | Seconds at zero, of 60 | Until no more timeouts, s |
+| --- | --- | --- | --- |
+| JSON over HTTP/2, before | 82, 2, 20, 12, 11, 25 | 33 | 2 to over 5 |
+| After | 64, 62, 48, 61, 90, 63 | 1 | at most 2 |
+| gRPC, before | 20, 2, 15, 31, 52, 61 | 27 | 2 to over 5 |
+| After | 106, 54, 44, 48, 48, 73 | 5 | at most 2 |
+
+On a whole core, with a minimal JSON client, the old code did not collapse, and the new one showed no gain. It kept 22, 49 and 23% against 71, 56 and 60%, but its two low runs had measured capacities of 78,000 and 83,000 and so got a
+third more load than the others. At a fixed 120,000 a second, it served 41, 45, 38, 22 and 25 thousand against 50, 53, 44, 18 and 17. So a loss of up to a fifth there is not excluded.
+With a minimal gRPC client, at capacities of 69,000 to 87,000, it kept 34, 55 and 81% against 34, 21 and 45%.
+
+Encoding a rejection's header once lowered that step from 5.8 to 3.8% of a JSON profile, and from 11.8 to 8.6% with gRPC.
+
+## What stands in the way
+
+**The target of 70% is missed.** It needs a rejection to cost under 0.23 of an execution, which takes 12 to 17 µs on a whole core. A profile at 120,000 JSON requests a second, of which a sixth were executed:
+
+| Part | Share |
+| --- | --- |
+| Decoding headers, which HPACK's table requires of every request | 18% |
+| Reading and decrypting | 14% |
+| The decision and the response of a rejection | 12% |
+| Garbage collection | 8% |
+| Opening streams | 4% |
+| Writing | 5% |
+
+So a rejection costs about a third of an execution, and by estimate, rejections alone fill the core at three times the capacity. With gRPC on a whole core, the goodput reached zero for one or two seconds in three runs
+at a fixed 150,000 and 180,000 a second, whose capacity was not measured.
+
+HTTP/1.1 is unchanged, since its excess waits in the client. With net/http's pools of 8 on a seventh of a core, the node kept about 2,700 of 3,700 a second while offered 11,000. Then requests reached their timeout on
+their connections, which closed those, and half of a light load still timed out 8 s after the overload. With pools of 32 or unbounded ones, on a fifteenth of a core, the goodput fell to zero. [A better pool](http1-pools.md) sends no such request.
