@@ -133,6 +133,7 @@ func TestScenarioCatchesBug(t *testing.T) {
 				if output, _ = exec.Command("go", append(arguments, packages...)...).CombinedOutput(); strings.Contains(string(output), "--- FAIL: ") {
 					break
 				}
+				require.NotContains(t, string(output), "FAIL", "the tests have not run")
 			}
 			_, failure, hasFailed := strings.Cut(string(output), "--- FAIL: ")
 			require.True(t, hasFailed, "no test caught the bug:\n%s", output)
