@@ -14,10 +14,10 @@ import (
 const (
 	// fleetClientCount is the estimated number of other clients from which a new client starts at the gateways.
 	fleetClientCount = 16
-	// A client with heavyOperationCount operations in one ratePeriod fills its batches as well as a gateway does, and would
-	// overload one. It goes to the leaders, and stays there while it has half as many.
-	heavyOperationCount = 6000
-	ratePeriod          = time.Second
+	// A client with heavyOperationsPerShard operations per shard in one ratePeriod, and at least minHeavyOperationCount in all, fills its
+	// batches as well as a gateway does, and would overload one. It goes to the leaders, and stays there while it has half as many.
+	heavyOperationsPerShard, minHeavyOperationCount = 1500, 6000
+	ratePeriod                                      = time.Second
 	// minGatewayDuration is the least time between a move to the gateways and one back, for a caller whose rate depends on the route.
 	minGatewayDuration = 10 * time.Second
 )
@@ -38,6 +38,8 @@ type gatewayRoute struct {
 	isAdvised atomic.Bool
 	// operationCount counts the operations since rateTime.
 	operationCount atomic.Int64
+	// shardCount is that of the last routes or leaders, or 0.
+	shardCount atomic.Int64
 	// staleRoutes wakes trackRoutes.
 	staleRoutes signal
 
@@ -128,6 +130,7 @@ func (r *gatewayRoute) adoptRoutes(names []string) {
 		routes[shard] = gatewaysByName[name]
 	}
 	r.selector.routes.Store(&routes)
+	r.shardCount.Store(int64(len(routes)))
 }
 
 // updateRate starts a new count of operations after each ratePeriod.
@@ -141,6 +144,7 @@ func (r *gatewayRoute) updateRate(now time.Time) {
 func (r *gatewayRoute) chooseRoute(primary *node, now time.Time) {
 	r.updateRate(now)
 	operationCount := max(r.previousCount, r.operationCount.Load())
+	heavyOperationCount := max(minHeavyOperationCount, heavyOperationsPerShard*r.shardCount.Load())
 	isAdvised, isFirstAnswer := r.isAdvised.Swap(false), primary != nil && !r.hasAnswer
 	r.hasAnswer = r.hasAnswer || isFirstAnswer
 	// A client that goes to the leaders has streams to two gateways. One with more streams is in a fleet already.

@@ -146,5 +146,6 @@ func (c *Client) refreshLeaders(source *node, nodesByName map[string]*node) bool
 		}
 	}
 	c.leaders.Store(&leaders)
+	c.route.shardCount.Store(int64(len(leaders)))
 	return !slices.Contains(names, "")
 }

@@ -3,7 +3,10 @@ package balancing
 import (
 	"encoding/binary"
 	"math"
+	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,10 +35,10 @@ type Advisor struct {
 	lastRefreshTime time.Duration
 }
 
-// line is immutable. Its unit of length is one shard.
+// line is immutable. Its unit of length is one group of shards.
 type line struct {
-	shardCount int
-	segments   []segment
+	shardCount, groupCount int
+	segments               []segment
 }
 
 type segment struct {
@@ -62,26 +65,44 @@ func (a *Advisor) SetWeights(nodes []config.Node, weights *wire.GatewayWeights, 
 // newLine requires positive shardWeights.
 func newLine(nodes []config.Node, gatewayWeights, shardWeights []uint32) line {
 	var segments []segment
-	gatewayTotal, shardTotal := 0.0, 0.0
+	gatewayTotal, shardTotal, gatewayCount := 0.0, 0.0, 0
+	for index := range nodes {
+		if nodes[index].Gateway && nodes[index].State == "" {
+			gatewayCount++
+		}
+	}
 	for index, weight := range gatewayWeights[:min(len(gatewayWeights), len(nodes))] {
 		if node := &nodes[index]; node.Gateway && node.State == "" && weight > 0 {
 			gatewayTotal += float64(weight)
 			segments = append(segments, segment{name: node.Name, end: gatewayTotal})
 		}
 	}
-	for _, weight := range shardWeights {
+	groupWeights := make([]float64, computeGroupCount(len(shardWeights), gatewayCount))
+	for shard, weight := range shardWeights {
+		groupWeights[shard*len(groupWeights)/len(shardWeights)] += float64(weight)
 		shardTotal += float64(weight)
 	}
-	shard, shardStart, start := 0, 0.0, 0.0
+	group, groupStart, start := 0, 0.0, 0.0
 	for index := range segments {
 		end := segments[index].end / gatewayTotal * shardTotal
-		for ; shard < len(shardWeights)-1 && end > shardStart+float64(shardWeights[shard]); shard++ {
-			shardStart += float64(shardWeights[shard])
+		for ; group < len(groupWeights)-1 && end > groupStart+groupWeights[group]; group++ {
+			groupStart += groupWeights[group]
 		}
-		segments[index].start, segments[index].end = start, float64(shard)+(end-shardStart)/float64(shardWeights[shard])
+		segments[index].start, segments[index].end = start, float64(group)+(end-groupStart)/groupWeights[group]
 		start = segments[index].end
 	}
-	return line{len(shardWeights), segments}
+	return line{len(shardWeights), len(groupWeights), segments}
+}
+
+func computeGroupCount(shardCount, gatewayCount int) int {
+	k := 0
+	if data, err := os.ReadFile(os.Getenv("EXP_FILE")); err == nil {
+		k, _ = strconv.Atoi(strings.TrimSpace(string(data)))
+	}
+	if k == 0 {
+		return shardCount
+	}
+	return min(shardCount, max(1, (gatewayCount+k/2)/k))
 }
 
 // GetGatewayRoutes returns the routes of a client at the monotonic time now.
@@ -98,15 +119,19 @@ func (l line) selectGateways(clientID uint64) []string {
 	if len(l.segments) == 0 {
 		return nil
 	}
-	names, bestScores := make([]string, l.shardCount), make([]float64, l.shardCount)
+	groupNames, bestScores := make([]string, l.groupCount), make([]float64, l.groupCount)
 	for _, gateway := range l.segments {
 		key := computeKey(clientID, gateway.name)
-		for shard := int(gateway.start); shard < l.shardCount && float64(shard) < gateway.end; shard++ {
-			overlap := min(gateway.end, float64(shard+1)) - max(gateway.start, float64(shard))
-			if score := overlap / key; score > bestScores[shard] {
-				names[shard], bestScores[shard] = gateway.name, score
+		for group := int(gateway.start); group < l.groupCount && float64(group) < gateway.end; group++ {
+			overlap := min(gateway.end, float64(group+1)) - max(gateway.start, float64(group))
+			if score := overlap / key; score > bestScores[group] {
+				groupNames[group], bestScores[group] = gateway.name, score
 			}
 		}
+	}
+	names := make([]string, l.shardCount)
+	for shard := range names {
+		names[shard] = groupNames[shard*l.groupCount/l.shardCount]
 	}
 	return names
 }
