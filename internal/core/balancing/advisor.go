@@ -97,7 +97,7 @@ func newLine(nodes []config.Node, gatewayWeights, shardWeights []uint32) line {
 func computeGroupCount(shardCount, gatewayCount int) int {
 	k := 0
 	if data, err := os.ReadFile(os.Getenv("EXP_FILE")); err == nil {
-		k, _ = strconv.Atoi(strings.TrimSpace(string(data)))
+		k, _ = strconv.Atoi(strings.Fields(string(data) + " 0")[0])
 	}
 	if k == 0 {
 		return shardCount
