@@ -3,10 +3,7 @@ package balancing
 import (
 	"encoding/binary"
 	"math"
-	"os"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -35,10 +32,10 @@ type Advisor struct {
 	lastRefreshTime time.Duration
 }
 
-// line is immutable. Its unit of length is one group of shards.
+// line is immutable. Its unit of length is one shard.
 type line struct {
-	shardCount, groupCount int
-	segments               []segment
+	shardCount int
+	segments   []segment
 }
 
 type segment struct {
@@ -65,44 +62,26 @@ func (a *Advisor) SetWeights(nodes []config.Node, weights *wire.GatewayWeights, 
 // newLine requires positive shardWeights.
 func newLine(nodes []config.Node, gatewayWeights, shardWeights []uint32) line {
 	var segments []segment
-	gatewayTotal, shardTotal, gatewayCount := 0.0, 0.0, 0
-	for index := range nodes {
-		if nodes[index].Gateway && nodes[index].State == "" {
-			gatewayCount++
-		}
-	}
+	gatewayTotal, shardTotal := 0.0, 0.0
 	for index, weight := range gatewayWeights[:min(len(gatewayWeights), len(nodes))] {
 		if node := &nodes[index]; node.Gateway && node.State == "" && weight > 0 {
 			gatewayTotal += float64(weight)
 			segments = append(segments, segment{name: node.Name, end: gatewayTotal})
 		}
 	}
-	groupWeights := make([]float64, computeGroupCount(len(shardWeights), gatewayCount))
-	for shard, weight := range shardWeights {
-		groupWeights[shard*len(groupWeights)/len(shardWeights)] += float64(weight)
+	for _, weight := range shardWeights {
 		shardTotal += float64(weight)
 	}
-	group, groupStart, start := 0, 0.0, 0.0
+	shard, shardStart, start := 0, 0.0, 0.0
 	for index := range segments {
 		end := segments[index].end / gatewayTotal * shardTotal
-		for ; group < len(groupWeights)-1 && end > groupStart+groupWeights[group]; group++ {
-			groupStart += groupWeights[group]
+		for ; shard < len(shardWeights)-1 && end > shardStart+float64(shardWeights[shard]); shard++ {
+			shardStart += float64(shardWeights[shard])
 		}
-		segments[index].start, segments[index].end = start, float64(group)+(end-groupStart)/groupWeights[group]
+		segments[index].start, segments[index].end = start, float64(shard)+(end-shardStart)/float64(shardWeights[shard])
 		start = segments[index].end
 	}
-	return line{len(shardWeights), len(groupWeights), segments}
-}
-
-func computeGroupCount(shardCount, gatewayCount int) int {
-	k := 0
-	if data, err := os.ReadFile(os.Getenv("EXP_FILE")); err == nil {
-		k, _ = strconv.Atoi(strings.Fields(string(data) + " 0")[0])
-	}
-	if k == 0 {
-		return shardCount
-	}
-	return min(shardCount, max(1, (gatewayCount+k/2)/k))
+	return line{len(shardWeights), segments}
 }
 
 // GetGatewayRoutes returns the routes of a client at the monotonic time now.
@@ -119,19 +98,15 @@ func (l line) selectGateways(clientID uint64) []string {
 	if len(l.segments) == 0 {
 		return nil
 	}
-	groupNames, bestScores := make([]string, l.groupCount), make([]float64, l.groupCount)
+	names, bestScores := make([]string, l.shardCount), make([]float64, l.shardCount)
 	for _, gateway := range l.segments {
 		key := computeKey(clientID, gateway.name)
-		for group := int(gateway.start); group < l.groupCount && float64(group) < gateway.end; group++ {
-			overlap := min(gateway.end, float64(group+1)) - max(gateway.start, float64(group))
-			if score := overlap / key; score > bestScores[group] {
-				groupNames[group], bestScores[group] = gateway.name, score
+		for shard := int(gateway.start); shard < l.shardCount && float64(shard) < gateway.end; shard++ {
+			overlap := min(gateway.end, float64(shard+1)) - max(gateway.start, float64(shard))
+			if score := overlap / key; score > bestScores[shard] {
+				names[shard], bestScores[shard] = gateway.name, score
 			}
 		}
-	}
-	names := make([]string, l.shardCount)
-	for shard := range names {
-		names[shard] = groupNames[shard*l.groupCount/l.shardCount]
 	}
 	return names
 }

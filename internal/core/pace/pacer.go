@@ -3,9 +3,7 @@
 package pace
 
 import (
-	"fmt"
 	"math"
-	"os"
 	"sync"
 	"time"
 
@@ -105,10 +103,6 @@ func (c *periodCounter) addEvents(index int64, count int) {
 func (p *Pacer) SetNodeState(state NodeState) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if data, err := os.ReadFile(os.Getenv("EXP_FILE")); err == nil {
-		var k int
-		fmt.Sscan(string(data), &k, &experimentLow, &experimentHigh)
-	}
 	p.relief = min(p.relief+reliefStep, 1-getPressure(state.Utilization, relaxedUtilization, loadedUtilization))
 	state.Utilization = p.state.Utilization + smoothingFactor*(min(state.Utilization, 1)-p.state.Utilization)
 	p.state = state
@@ -151,7 +145,7 @@ func (p *Pacer) ObserveBatch(stream *Stream, operationCount int, now time.Durati
 
 func (p *Pacer) getBatchInterval() time.Duration {
 	if p.state.IsGateway {
-		return time.Duration(getPressure(p.state.Utilization, experimentLow, experimentHigh) * float64(timing.MaxBatchInterval))
+		return time.Duration(getPressure(p.state.Utilization, relaxedGatewayUtilization, saturatedGatewayUtilization) * float64(timing.MaxBatchInterval))
 	}
 	if p.state.RoundInterval == 0 {
 		return 0
@@ -176,5 +170,3 @@ func (p *Pacer) getLoadedInterval() time.Duration {
 func getPressure(utilization, lowUtilization, highUtilization float64) float64 {
 	return min(max((utilization-lowUtilization)/(highUtilization-lowUtilization), 0), 1)
 }
-
-var experimentLow, experimentHigh = relaxedGatewayUtilization, saturatedGatewayUtilization
