@@ -86,10 +86,16 @@ func (m *resourceMonitor) takeSample(dataDirectory string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.resources = resources; isReadable {
-		m.resources.AvailableDisk = subtractReserve(fileSystem.Bavail, fileSystem.Blocks) * uint64(fileSystem.Bsize)
+		m.resources.AvailableDisk = computeAvailableDisk(&fileSystem)
 		m.quarantineNames = quarantineNames
 		m.addDiskSampleLocked(usedSize, fileSystem.Bavail*uint64(fileSystem.Bsize))
 	}
+}
+
+// computeAvailableDisk takes the reserve from the size that df's percentage refers to. That omits the free blocks that the node may not use,
+// which a quota or a thin volume can make most of the file system.
+func computeAvailableDisk(fileSystem *syscall.Statfs_t) uint64 {
+	return subtractReserve(fileSystem.Bavail, fileSystem.Blocks-fileSystem.Bfree+fileSystem.Bavail) * uint64(fileSystem.Bsize)
 }
 
 func subtractReserve(freeSize, totalSize uint64) uint64 {

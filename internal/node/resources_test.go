@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,4 +65,11 @@ func TestExistingQuarantineIsLoggedAtTheStart(t *testing.T) {
 	var output strings.Builder
 	new(resourceMonitor).watchResources(ctx, directory, slog.New(slog.NewTextHandler(&output, nil)))
 	require.Contains(t, output.String(), `level=ERROR msg=alarm cause="the disk was unusable`)
+}
+
+func TestDiskReserveOmitsBlocksThatTheNodeMayNotUse(t *testing.T) {
+	const blockSize = 4096
+	require.Equal(t, uint64(700*blockSize), computeAvailableDisk(&syscall.Statfs_t{Bsize: blockSize, Blocks: 1000, Bfree: 800, Bavail: 800}))
+	require.Equal(t, uint64(70*blockSize), computeAvailableDisk(&syscall.Statfs_t{Bsize: blockSize, Blocks: 1000, Bfree: 980, Bavail: 80}))
+	require.Zero(t, computeAvailableDisk(&syscall.Statfs_t{Bsize: blockSize, Blocks: 1000, Bfree: 90, Bavail: 40}))
 }
