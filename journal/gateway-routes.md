@@ -122,8 +122,8 @@ The Go SDK also has these:
 
 | The client moves | When |
 | --- | --- |
-| To the gateways | At its start, if they have about 16 other clients. Later, if a leader is over 40% busy and gets less than an eighth of its clients' operations from this one, unless this one sends over 3,000 operations a second. |
-| To the leaders | If it sends over 6,000 operations a second, or no gateway works |
+| To the gateways | At its start, if they have about 16 other clients. Later, if a leader is over 40% busy and gets less than an eighth of its clients' operations from this one, unless this one sends over half of the next row's rate. |
+| To the leaders | If it sends over 1,500 operations a second per shard, and 6,000 in all, or no gateway works |
 
 It sends an operation to the gateway that its [routes](../docs/api.md#gateway-routes) name, and keeps streams to at least two. Any gateway serves any request.
 
