@@ -121,8 +121,8 @@ class MutationFinder:
               for write in durable_writes[-1:] for field in ("id", "funding_id")),
             Mutation("outcome_survives", history.select_calls("survivor"), "status", 404),
             Mutation("open_needs_replay", history.calls_by_label["early_open"], "status", 0),
-            Mutation("replay_is_complete", history.calls_by_label["replay"], "response.counts.unfunded", 1),
-            Mutation("replay_applies_once", history.calls_by_label["second_replay"], "response.counts.applied", 1),
+            Mutation("replay_is_complete", history.calls_by_label["replay"], "response.counts", lambda counts: counts | {"unfunded": 1}),
+            Mutation("replay_applies_once", history.calls_by_label["second_replay"], "response.counts", lambda counts: counts | {"applied": 1}),
         ]
 
     def list_closure_and_repeat_mutations(self) -> list[Mutation]:

@@ -152,7 +152,12 @@ class History:
             if target not in self.regions and start < outage.start < end:
                 upgrade_times = sorted(other.end for other in self.region_outages if start < other.start < end)
                 return max(outage.end, [*upgrade_times, *[end] * len(self.regions)][len(self.regions) // 2])
-        return self.widen_to_partition(outage).end
+        widened = self.widen_to_partition(outage)
+        # The first confirmation that needed another region shows that the region has reconnected after the heal.
+        reconnection_times = [min([end + CONVERGENCE_SECONDS, *(write["end"] for write in self.confirmed if write["owner"] == write["region"] == target
+                                                                and write["start"] > end and write["response"]["cross_region"] and write["kind"] == "transfers")])
+                              for start, end, target in self.partitions if target == outage.target and start < outage.start < end]
+        return max([widened.end, *reconnection_times])
 
     def compute_clock_tolerance(self, call: Json, region: str) -> float:
         """Returns how far the time of region may be behind during call."""

@@ -55,7 +55,6 @@ def record_state(session: Session, region: str, calls: list[Json], phase: str, r
                if call["label"] == "live_feed" and call["region"] == region and call["status"] == 200}
     end_time = format_past_time(3)
     session.retry_request(region, "accounts:batchGet", {"ids": accounts}, label="balances", phase=phase)
-    session.retry_request(region, "audit", label="audit", phase=phase)
     with ThreadPoolExecutor(16) as pool:
         futures = [pool.submit(read_feed, session, region, "", label="feed", phase=phase)]
         futures += [pool.submit(read_feed, session, region, cursor, label="live_feed", consumer=consumer, phase=phase) for consumer, cursor in cursors.items()]
@@ -66,6 +65,8 @@ def record_state(session: Session, region: str, calls: list[Json], phase: str, r
         futures += [pool.submit(repeat_write, write) for write in random.Random(region).sample(payments, min(repeat_count, len(payments)))]
         for future in futures:
             future.result()
+    # The feed has ended, so the backfill has too. Until then, the digests of the history may differ.
+    session.retry_request(region, "audit", label="audit", phase=phase)
 
 
 def drain_accounts(session: Session, region: str) -> None:
