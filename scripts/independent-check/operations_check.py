@@ -73,7 +73,8 @@ def check_reads(history: OperationHistory) -> None:
             require("shares", min(*shares, held) >= 0 and sum(shares) == int(account["available"]) == balance - held, account)
             # Without a replay, a lost write that had no answer is decided anew. Until the opening, a repair may have advanced money.
             if not history.may_show_lost_writes(call) and not (overlaps(call, history.restores, margin_seconds=5) and "rule" not in call):
-                bounds = history.get_bounds(account["id"], call["region"])
+                # One client credits a vault, so a region that has its last write has all of them.
+                bounds = history.get_bounds(account["id"], "" if "rule" in call else call["region"])
                 require(call.get("rule", "read_bounds"), bounds.get_minimum(call) <= balance <= bounds.get_maximum(call),
                         account["id"], balance, bounds.get_minimum(call), bounds.get_maximum(call), call)
     for call in history.select_calls("audit"):
