@@ -6,7 +6,8 @@ rules**; see [Timing failures](#timing-failures). The previous check, at `9e6645
 [A later check](#the-check-at-740c13e) extended the scripts, and explains the late answers.
 [The next](#the-check-at-d35097b) has three new findings, and [another](#the-check-at-c147d47) checks their fixes.
 In [a later one](#the-check-at-77f523b), every run passes. A heal through a region that has just restarted, which [took 6.1 s](#the-check-at-c196b28), only just meets the 5 s.
-[The latest](#the-check-on-separate-machines-at-38eac3f) ran on separate machines, and has one open finding.
+[Another](#the-check-on-separate-machines-at-38eac3f) ran on separate machines, and has one open finding.
+[The latest](#the-check-of-cluster-version-6) covers the operations of cluster version 6, and found three wrong answers, which are fixed.
 
 ## Promises and evidence
 
@@ -766,3 +767,97 @@ Only the changes that their authors submitted were reviewed.
 
 On separate machines: a clock that is behind, a partition within a region, a restore onto new hosts or during backfill, and upgrades. `remote_record.py` sends no adjustment, excess
 capture or change of rights regions, so only the product's tests replay those.
+
+## The check of cluster version 6
+
+A model that wrote none of the product took the rules from the documents, and ran them from `a190e8d1` on. It then fixed what it found, so nobody independent has reviewed those three fixes.
+**No run lost a write or had a wrong balance. Three answers were wrong.** Gateways, session reads, splits and region changes have [their own check](independent-check-topology.md).
+
+### Promises and rules
+
+`operations.py` runs about 40 JSON clients in each of three regions of a dev cluster, with round trips of 80 to 180 ms and an archive. It sends a few hundred writes per second.
+
+| Promise | How the clients expose it | Rules |
+| --- | --- | --- |
+| Every snapshot has all legs of a transaction or none, also after a restore | Up to 8 payers move equal amounts in USD and EUR, between twin accounts | `atomic_transaction`, `whole_transaction_in_feed` |
+| `up_to` and `remainder_of` divide amounts as documented, and leave no money | A model predicts up to 32 random legs on one client's accounts. All regions fill and sweep one wallet. | `leg_amounts`, `predicted_amounts`, `shortfall_empties_payer`, `unreachable_needs_partition` |
+| A retry has the same amounts; other legs are a conflict | Copies in two regions, reversed legs, late retries | `single_outcome`, `lookup`, `conflict` |
+| A refused transaction refuses nothing else; a frozen payer pays nothing | A withdrawal races a doomed transaction, and a freeze races a second payer | `reservation_refuses_nothing`, `no_false_refusal`, `frozen_balance_constant` |
+| An answer with `two_regions` survives its region without a replay, with its funding | The restored region is read before the replay. In `no-replay`, every write has the option, and all rules apply without a replay. | `survives_without_replay`, `outcome_survives`, `replica_shows_write`, `replicated_regions`, `isolated_region_never_replicates` |
+| A closed account pays nothing, and its money follows the latest closure | Concurrent closures, chains, cycles, frozen accounts and holds, with withdrawals in all regions | `account_closed`, `successor_closed`, `latest_closure_holds`, `closed_account_is_empty`, `frozen_account_keeps_money`, `forwarding_follows_closure`, `atomic_forwarding` |
+| A repeat that a region has seen takes no effect; every feed names the copies that crossed | Two or three copies up to 1 s apart, follow-ups in two regions, and reversals that race their holds | `seen_write_is_not_repeated`, `follow_up_decided_once`, `duplicates_in_feed`, `duplicate_follows_writes`, `duplicate_lookup` |
+| A final list or export has exactly the balances of its time; none is final across a partition | They are read during the faults, and compared with the last feed | `final_listing`, `final_balance`, `final_export`, `equal_exports`, `export_waits_for_finality`, `listing_has_own_writes`, `not_final_across_partition` |
+| A partition of the feed has its accounts' changes in order, and none follows `final_time` | Four consumers per region, with a separate XXH64 | `feed_partition`, `partition_keeps_order`, `final_time_holds`, `final_time_advances`, `feed_from_start_time` |
+| A consumer that rewinds has the whole feed | One consumer per region moves between regions, and all span the restore | `consumer_has_whole_feed`, `rewind_time`, `invalid_cursor_rejected` |
+| `open` needs a replay, which brings back every answered write once | `open` before the replay, and a second replay | `open_needs_replay`, `replay_is_complete`, `replay_applies_once`, `closed_until_opened`, `durability` |
+
+The earlier rules for deadlines, availability, convergence, overdrafts, statements and the feed apply to these records too. A record fails if it lacks a required feature, such as a cycle or a lost closure.
+
+### Findings
+
+| Finding | Frequency | Result |
+| --- | --- | --- |
+| [A sweep with `local_only` left money and did not say so](bugs/local-shortfall-is-unmarked.md) | 1 of 276 predictions in the first run | Fixed |
+| [A covered transaction got `insufficient_funds` at a heal](bugs/remainder-refused-after-heal.md) | 1 of 1,036 predictions, with two heals | Fixed |
+| [No feed listed the duplicate of a summarized transaction](bugs/summarized-transaction-hides-duplicate.md) | 30 of 30 | Fixed |
+| A repeated attempt of a reversal that races its hold can take effect under two prefixes. The feed lists both duplicates, and no money moves twice. | 3 to 7 per run of `faults` | Now documented |
+| A replayed closure is listed by a `start_time` after its `time`. A consumer needs it, since it has not seen it. | 7 in one run | Now documented |
+| A replay skips archived writes at under 100 per second, with one read of the store each, and replayed 3,995 writes of three regions in 77 s. | | Not compared with `74d0812`. No document promises a rate. |
+
+### Runs
+
+All ran on five cores of a machine with load averages of 130 to 300, so the durations say little.
+
+| Run, seed | Confirmed | Result |
+| --- | --- | --- |
+| `mixed`, 300001; `cards` and `features`, 300002 | 7,736; 4,085 writes; 7,408 calls | No violation |
+| `replay`, 1, beside another cluster | 21,565 | **The first finding**, and the reversal. Three `deadline`, of which the kernel measured at most 2.02 s. Four `closed_until_opened`, an error of the rule. |
+| `faults`, 1 | 35,639 | **The second finding**. One `always_confirmed`, an error of the workload. |
+| `no-replay`, 1 | 5,463 | No violation; 172 answers from 2 s before the loss on |
+| `replay`, 2 | 17,303 | One `feed_from_start_time`: the replayed closures |
+| `total-loss`, 1 | 7,285 | No violation; 3,286 lost writes applied |
+| `backfill`, 1 | 17,831 | **The third finding**. The other violations came from rules that did not yet know summaries. |
+| `disasters`, three times | | Not completed. Twice its proxy fell behind beside other clusters: the first time it ran out of file descriptors, and the second run was ended. The third replay had sent 13,999 of 15,683 writes at the harness's timeout. |
+| `upgrade` from `74d0812` | | Not completed: the recorder got SIGTERM before it had installed its handler. |
+| `disasters`, a fourth time | 83,294 | 50 `date_not_behind` and one `equal_audits`, both errors of the rules. The replay applied 722 writes, and the regions converged in 4.1 s. |
+| After the fixes, at `5120a4c9`, seed 300005: `backfill`, `faults`, `replay`, `no-replay` | 16,564; 32,192; 17,112; 2,883 | No violation, in 109, 195, 108 and 64 s |
+| The same commit and seed: `catch-up`, `maintenance` | 11,029; 11,429 | No violation, in 283 and 309 s |
+| The same commit: `upgrade` from `74d0812`, node by node under load | 59,921 | No violation, in 406 s |
+
+`disasters` took 719 s, and was not repeated with the corrected rules. `mixed`, `cards`, `features` and `total-loss` ran only before the last fix.
+
+The features occurred this often in the runs at `5120a4c9`:
+
+| | `faults` | `replay` | `no-replay` | `backfill` |
+| --- | --- | --- | --- | --- |
+| Confirmed transactions; with 8 payers | 9,414; 869 | 5,635; 281 | 719; 59 | 4,505; 247 |
+| Shortfalls; with `rights_unreachable`; remainders moved | 762; 252; 283 | 333; 110; 126 | 70; 16; 25 | 334; 180; 148 |
+| Confirmed answers with `two_regions`; `not_replicated` | 2,486; 39 | 2,101; 12 | 3,899; 20 | 1,512; 28 |
+| Writes with `two_regions` from 2 s before the loss or its partition on | | 29 | 91 | 47 |
+| Closed accounts; concurrent closures; cycles | 549; 74; 57 | 182; 22; 20 | 84; 11; 10 | 152; 20; 15 |
+| Duplicates of a copy; of a reversal | 1,272; 302 | 333; 78 | 209; 68 | 523; 74 |
+| Final lists; final exports | 203; 14 | 172; 3 | 66; 3 | 39; 3 |
+| Rewinds for another region; for a restore | 84; 0 | 99; 13 | 19; 13 | 60; 15 |
+| Lost or summarized transactions; closures | | 126; 6 | | 169; 4 |
+
+`operations_mutations.py` plants wrong answers in a record. On that of `replay`, 71 of 72 rules reported theirs. `replica_shows_write` missed its own, since it allowed earlier credits to be absent,
+and reports it now. Four rules that only `faults` or `backfill` exercises reported theirs on those records. A whole pass takes about eight minutes.
+
+### Changed rules and limits
+
+Nobody else has reviewed these. The first four make an earlier check accept more.
+
+| Change | Reason |
+| --- | --- |
+| `closed_until_opened` lets another region answer the retry of a write that had its answer before. | After the replay it has the write, and must answer. |
+| `date_not_behind` lets a region that restarted in a partition lag until its first transfer that needed another region, for at most 5 s after the heal, instead of 1 s. | The promise is "until it reaches a majority". The first connection returned after 1.4 s, and the dates were right after 1.6 s. The new bound was 3.8 s there, and the record passes with it. |
+| `equal_audits` reads the audit after the feed has ended. | The history's digest may differ during a backfill, which ended 36 s after the heal. The balances' digests were equal. |
+| The replay of `disasters.py` may take 600 s instead of 180 s. | That timeout stands for no promise. |
+| The accounts that must pay in any partition have one rights region. | A busy account's rights may move, so the refusal was allowed. That they had moved is inferred, not observed. |
+
+### Not covered
+
+- `open --accept-unreplayed`, fenced regions, two lost regions, and a second restore.
+- The new operations over gRPC, `Execute` and the client libraries, on five regions, on several machines, and at thousands of writes per second.
+- Which copy is the duplicate if one was summarized, where only their number is checked. Reads of a lost region from 2 s before its isolation until its opening, apart from atomicity.
+- The partition of ten minutes was not repeated.
