@@ -201,3 +201,16 @@ func TestDefaultPorts(t *testing.T) {
 	require.Equal(t, "127.0.0.1:7101", ports.getAddress(httpPort, 0))
 	require.Equal(t, "127.0.0.1:7201", ports.getAddress(grpcPort, 0))
 }
+
+func TestPreparationOfARegionCanBeRepeatedBeforeItIsApplied(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	startReadyCluster(t, newTestOptions(directory))
+	first, err := PrepareRegion(t.Context(), directory, "me", time.Millisecond)
+	require.NoError(t, err)
+	second, err := PrepareRegion(t.Context(), directory, "me", time.Millisecond)
+	require.NoError(t, err)
+	require.Equal(t, string(first.Encode()), string(second.Encode()))
+	_, err = PrepareRegion(t.Context(), directory, "sa", time.Millisecond)
+	require.ErrorContains(t, err, "preparing")
+}

@@ -36,6 +36,9 @@ func (c *Cluster) addRegion(arguments []string) error {
 	if err := c.reloadConfiguration(nil); err != nil {
 		return err
 	}
+	if index, found := c.configuration.FindRegion(name); found && c.configuration.Regions[index].Lifecycle.State == config.RegionPreparing {
+		return nil // An interrupted command has prepared the region, and has not applied the configuration.
+	}
 	next, region, layout := c.configuration.NewSuccessor(), c.layout.newRegion(name), *c.layout
 	index := len(next.ListCommittedRegions())
 	if err := next.CheckNewRegion(name); err != nil {
