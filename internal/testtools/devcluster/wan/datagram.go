@@ -6,16 +6,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
 const (
 	// replyTimeout is how long the proxy waits for the target's reply to a datagram.
 	replyTimeout = time.Second
-	// maxPendingDatagramCount bounds a proxy's datagrams in flight, each of which has a goroutine and a socket. Nodes probe most when this
-	// process is late, so without a bound it would never catch up. Further datagrams are dropped, as by a full queue of a router.
-	maxPendingDatagramCount = 32
 	// maxListenAttempts bounds the search for a port that is free for both TCP and UDP.
 	maxListenAttempts = 20
 )
@@ -37,23 +33,20 @@ func listenOnLoopback() (listener *net.TCPListener, socket *net.UDPConn, err err
 // proxyDatagrams carries each datagram to target, and at most one reply back.
 func (n *Network) proxyDatagrams(socket *net.UDPConn, target string, outbound, inbound *link) {
 	buffer := make([]byte, segmentSize)
-	var pendingCount atomic.Int32
 	for {
 		size, client, err := socket.ReadFrom(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err != nil || outbound.isBlocked() || pendingCount.Load() >= maxPendingDatagramCount {
+		if err != nil || outbound.isBlocked() {
 			continue
 		}
-		pendingCount.Add(1)
 		request := slices.Clone(buffer[:size])
 		n.goroutines.Go(func() {
-			defer pendingCount.Add(-1)
 			if !outbound.carryDatagram(n.ctx) {
 				return
 			}
-			if reply, err := exchangeDatagram(target, request); err == nil && inbound.carryDatagram(n.ctx) {
+			if reply, err := exchangeDatagram(n.ctx, target, request); err == nil && inbound.carryDatagram(n.ctx) {
 				_, _ = socket.WriteTo(reply, client)
 			}
 		})
@@ -67,16 +60,15 @@ func (l *link) carryDatagram(ctx context.Context) bool {
 		sleepUntil(ctx, time.Now().Add(l.delay+rand.N(l.jitter+1))) && !l.isBlocked()
 }
 
-// exchangeDatagram derives no context from the network's, whose mutex every new TCP connection needs too.
-func exchangeDatagram(target string, request []byte) ([]byte, error) {
-	server, err := net.Dial("udp", target)
+func exchangeDatagram(ctx context.Context, target string, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	var dialer net.Dialer
+	server, err := dialer.DialContext(ctx, "udp", target)
 	if err != nil {
 		return nil, err
 	}
-	defer server.Close()
-	if err := server.SetDeadline(time.Now().Add(replyTimeout)); err != nil {
-		return nil, err
-	}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
 	if _, err := server.Write(request); err != nil {
 		return nil, err
 	}

@@ -56,14 +56,11 @@ func (n *Network) AddProxy(from, to int, target string) (address string, err err
 	context.AfterFunc(n.ctx, func() { _, _ = listener.Close(), datagramSocket.Close() })
 	n.goroutines.Go(func() { n.proxyDatagrams(datagramSocket, target, n.links[from][to], n.links[to][from]) })
 	n.goroutines.Go(func() {
-		// A connection locks its parent context several times. With one parent for all proxies, an overload queues them on that mutex.
-		ctx, cancel := context.WithCancel(n.ctx)
-		defer cancel()
 		for {
 			client, err := listener.AcceptTCP()
 			switch {
 			case err == nil:
-				n.goroutines.Go(func() { proxyConnection(ctx, client, target, n.links[from][to], n.links[to][from]) })
+				n.goroutines.Go(func() { proxyConnection(n.ctx, client, target, n.links[from][to], n.links[to][from]) })
 			case errors.Is(err, net.ErrClosed):
 				return
 			default:

@@ -218,17 +218,3 @@ func TestSampleDelayModelsRetransmission(t *testing.T) {
 		require.InDelta(t, 0.9*testCase.lossProbability, shares[delay+testCase.stall], 0.005)
 	}
 }
-
-func TestProxyDropsDatagramsAboveItsLimit(t *testing.T) {
-	f := newFixture(t, topology.Link{RoundTripMillis: 2 * float64(testTimeout.Milliseconds())})
-	socket := f.prepareSocket(net.Dial("udp", f.proxyAddress))
-	initialCount := runtime.NumGoroutine()
-	// The socket's buffer holds them all.
-	for range 4 * maxPendingDatagramCount {
-		_, err := socket.Write([]byte{1})
-		require.NoError(t, err)
-	}
-	require.Eventually(t, func() bool { return runtime.NumGoroutine() >= initialCount+maxPendingDatagramCount }, testTimeout, time.Millisecond)
-	time.Sleep(silenceDuration)
-	require.Less(t, runtime.NumGoroutine(), initialCount+2*maxPendingDatagramCount)
-}
