@@ -56,6 +56,8 @@ class TopologyHistory(History):
         self.removals = [Interval(start, math.inf, target.split()[1]) for start, _, target in self.list_events("succeeded") if target.startswith("remove ")]
         # From the start of the command that stops a node to the end of the one that starts it.
         self.node_faults = self.find_intervals("kill", "start") + self.pauses
+        # A dev cluster lists an added node in its endpoints file as it starts the process.
+        self.outages += [Interval(start, end, target.split()[1]) for start, end, target in self.list_events("succeeded") if target.startswith("add ")]
         self.outages += self.removals + [retirement._replace(end=math.inf) for retirement in self.retirements]
         # Regions with different shard counts exchange no postings, and neither does a region with a shard that has no quorum.
         self.disconnections = sorted(self.disconnections + self.splits + self.list_events("quorum_loss"))
