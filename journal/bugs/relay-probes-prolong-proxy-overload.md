@@ -28,3 +28,13 @@ So the probes prolong the overload only where the path between the regions is li
 **Mitigated.** No probe now goes through a relay into a region that echoes no [UDP probe](../heal-pacing.md#what-a-heal-costs-besides-its-bytes), and a refusal waits for 1.5 s from the first echo. The dev cluster was not measured again.
 
 **Test.** `TestRelayProbesDoNotProlongTheOverloadOfASharedProxy` is expected to fail. After a stall of 5 s, its queue is empty after 8.6 s, against 6.7 s without probes, and 13 s before the mitigation. Over 23 seeds it took 8.3 to 8.6 s in 19, and 13 s in four. The test allows a tenth more than without probes, since a quarter was within that spread.
+
+## With 30 nodes
+
+`cluster add-region` on 25 nodes and 3 cores, under `bench --workload peak --rate 6000`, waited with "has no link to region us" until its timeout of 150 s, in two of two runs. In three others, its call to `escrowdb dev` timed out after 30 s.
+Without the load it took 29 s. The other regions did not converge either, so the cause is not the addition.
+
+`escrowdb dev` then had 2 GB, and 83,000 or 147,000 goroutines for UDP probes. They waited for the mutex of the network's context, which every new TCP connection needs too. One such process had not stopped two minutes after SIGTERM.
+
+**Failed attempt.** With at most 32 datagrams in flight per proxy, and a context per proxy, the process had 0.5 GB and about 20,000 goroutines. But 7,000 to 12,000 of them were runnable, mostly for TCP connections, and the addition
+timed out in both runs. So the nodes' reconnections alone keep the process behind. The commit is reverted.
