@@ -29,7 +29,7 @@ The first two rows had the experiments below. The report of a sixth run, 50 clie
 35 to 38% of its core, twice its own work, and reach the [host's quota](stalls.md#the-causes). The gateway then asks for longer intervals, and the median payment waits 5 to 8 ms in its client, before two more intervals.
 
 **With one client, the leaders of the two busiest regions break, between 600,000 and 900,000/s.** Those regions had 0.30 and 0.34 of their local payments on time, and the smallest 0.89. A leader then applies 56,000 payments/s, 17,000 of them local.
-The late payments waited for a round (35%), or in the SDK behind its window (38%). The backlog drained after the load, and nothing was lost. So 240 machines carry what took 965 before, at 0.90 instead of 0.945.
+The late payments waited for a round (35%), or in the client (38%). The backlog drained after the load, and nothing was lost. At 600,000/s, 240 machines had 0.90 on time for 15 s, where an earlier release had 0.945 on 965, with ten times the accounts.
 
 ### What was tried
 
@@ -106,7 +106,7 @@ A separate client deposited into a new account in each region 1.4 s before the h
 | --- | --- |
 | `ap`'s deposit is read in `eu`; in `us` | 2.0; 2.5 |
 | `eu`'s is read in `ap`; that of `us` | 2.9; **5.3** |
-| `bench` sees no shard lag by over 2 s | 3.2 |
+| `bench` sees no shard lag by over 2 s | 3.3 |
 | The history is complete | 56 |
 
 So the brief's 5 s held by the nodes' lag, and **were missed by 0.3 s in one of four directions** by the client. That poll had a timeout of 3 s on saturated gateways, one of which was destroyed, and its attempts were not recorded. So a single
@@ -116,12 +116,12 @@ timeout may explain it. After the load, the first round of audits was equal and 
 
 - **A leader ran out of memory during the import,** thrashed for six minutes, and was killed by the kernel. Its shard went on with two replicas. [The payee table](payee-slices.md) had been allowed half of the machine's memory.
 - **No destroyed replica was re-created,** although spares were idle. A spare must keep a tenth of its file system free, and these report 258 GB, of which a quota allows 44. The reserve is now a tenth of the usable size.
-- **Slow machines had taken spares first:** five of the nine had a shard before the load began, two of them in one group. That is as designed, but leaves a dead node's zone without one. Not changed.
+- **Slow machines had taken spares first:** five of the nine had a shard at the end. Two were in one group, which had moved before the import. That is as designed, but leaves a dead node's zone without one. Not changed.
 - `status` called 365 nodes slow during the import, when their own work had exhausted the hosts' quota. Not changed.
 - `bench` needed 29 GiB and ten minutes to verify and check the record.
 
 ## What stands in the way
 
 A payment from one of many batching clients waits for three intervals in a row, the client's, the gateway's and the round, and each is as long as its machine's packets demand. Here a packet takes 50 µs of the core in the tunnel alone, and a machine is throttled
-at about 60% of it. With 50 clients, that needs four gateways per shard for their packets alone: about 590 machines for 600,000/s, and 1,400 with the 42 shards of 400 million accounts. Whether those reach 0.97 is unmeasured.
+at about 60% of it. With 50 clients, that needs four gateways per shard for their packets alone: about 590 machines for 600,000/s, and 1,250 with the 42 shards of 400 million accounts. Whether those reach 0.97 is unmeasured.
 Not built: clients that send to two or three gateways each, with the gateways of a zone exchanging their batches, which adds a hop.
