@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -16,40 +15,49 @@ const (
 	// Account state is pointer-free, so a collection is cheap however large the heap is. A low percentage therefore
 	// saves memory at little CPU cost.
 	minGCPercent = 10
-	// ballastSize keeps a small heap from being collected constantly. The ballast's pages are never resident.
+	// ballastSize keeps a small heap from being collected constantly. The ballast is never written, so it is not resident.
 	ballastSize = 768 << 20
+	// The runtime clears an allocation that reuses any freed page, which makes all of it resident. So the ballast is allocated in chunks, of
+	// which only the first can (journal/payee-slices.md).
+	ballastChunkSize = 4 << 20
 	// Thousands of client connections do make a collection expensive, and the size of the goroutine stacks measures
 	// them. The heap may grow by that size times stackHeadroomFactor in addition (journal/retry-storms.md).
 	stackHeadroomFactor = 8
 	maxStackHeadroom    = 256 << 20
 	gcAdjustInterval    = 200 * time.Millisecond
 	// The collector keeps the runtime's resident memory below cgroupLimitPercent of a cgroup's limit, at which the kernel would kill the node.
-	cgroupLimitPercent = 90
+	// It also keeps it below machineLimitPercent of the machine's memory, whose rest the kernel and the page cache need.
+	cgroupLimitPercent, machineLimitPercent = 90, 80
 )
 
 // configureGC sets the collector's pacing until ctx ends, unless GOGC is set. The caller keeps the returned ballast
-// alive.
-func configureGC(ctx context.Context) (ballast []byte) {
+// alive. It changes the runtime's memory limit, so any readMemorySize must precede it.
+func configureGC(ctx context.Context) (ballast [][]byte) {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
 	if os.Getenv("GOMEMLIMIT") == "" { // A ballast would count against the limit.
 		ballast = reserveHeap()
-		if limit := readCgroupMemoryLimit(procMountPoint, cgroupMountPoint); limit != math.MaxInt64 {
-			debug.SetMemoryLimit(int64(len(ballast)) + limit/100*cgroupLimitPercent)
-		}
+		debug.SetMemoryLimit(ballastSize + readResidentLimit(procMountPoint, cgroupMountPoint))
 	}
 	debug.SetGCPercent(minGCPercent)
 	go adjustGCPercent(ctx)
 	return ballast
 }
 
-// reserveHeap returns the ballast. The runtime clears an allocation that reuses any freed page, which makes all of it resident. So
-// this runs once, and without a collection between its allocations.
-var reserveHeap = sync.OnceValue(func() []byte {
+// readResidentLimit returns the number of bytes that the runtime may keep resident.
+func readResidentLimit(procPath, cgroupPath string) int64 {
+	return min(readCgroupMemoryLimit(procPath, cgroupPath)/100*cgroupLimitPercent, readMachineMemorySize(procPath)/100*machineLimitPercent)
+}
+
+// reserveHeap returns the ballast. It runs once, and without a collection between its allocations, which must not reuse freed pages.
+var reserveHeap = sync.OnceValue(func() [][]byte {
 	memorySize := readMemorySize(procMountPoint, cgroupMountPoint)
 	debug.SetGCPercent(-1)
-	ballast := make([]byte, ballastSize)
+	ballast := make([][]byte, ballastSize/ballastChunkSize)
+	for index := range ballast {
+		ballast[index] = make([]byte, ballastChunkSize)
+	}
 	requestHugePages(memorySize)
 	return ballast
 })

@@ -16,16 +16,21 @@ const procMountPoint, cgroupMountPoint = procfs.DefaultMountPoint, "/sys/fs/cgro
 // readMemorySize returns the least of the machine's memory, the limits of the process's cgroups and GOMEMLIMIT, in
 // bytes. It returns 0 if none is known.
 func readMemorySize(procPath, cgroupPath string) int {
-	size := min(debug.SetMemoryLimit(-1), readCgroupMemoryLimit(procPath, cgroupPath))
-	if proc, err := procfs.NewFS(procPath); err == nil {
-		if memory, err := proc.Meminfo(); err == nil && memory.MemTotalBytes != nil {
-			size = min(size, int64(*memory.MemTotalBytes))
-		}
-	}
+	size := min(debug.SetMemoryLimit(-1), readCgroupMemoryLimit(procPath, cgroupPath), readMachineMemorySize(procPath))
 	if size == math.MaxInt64 {
 		return 0
 	}
 	return int(size)
+}
+
+// readMachineMemorySize returns math.MaxInt64 if the size is unknown.
+func readMachineMemorySize(procPath string) int64 {
+	if proc, err := procfs.NewFS(procPath); err == nil {
+		if memory, err := proc.Meminfo(); err == nil && memory.MemTotalBytes != nil {
+			return int64(*memory.MemTotalBytes)
+		}
+	}
+	return math.MaxInt64
 }
 
 // readCgroupMemoryLimit returns math.MaxInt64 if no cgroup, of version 2 or 1, limits the process.

@@ -54,3 +54,20 @@ func TestMemorySizeIsTheLeastLimit(t *testing.T) {
 	writeFile("cgroup/memory/memory.limit_in_bytes", "268435456\n")
 	requireSize(256 << 20)
 }
+
+func TestResidentLimitLeavesRoomOnTheMachineAndInTheCgroup(t *testing.T) {
+	root, writeFile := createSystemRoot(t)
+	readLimit := func() int64 { return readResidentLimit(filepath.Join(root, "proc"), filepath.Join(root, "cgroup")) }
+	require.Greater(t, readLimit()+ballastSize, int64(1<<60), "an unknown memory size")
+
+	writeFile("proc/meminfo", "MemTotal: 4000000 kB\n")
+	require.EqualValues(t, 3_200_000<<10, readLimit())
+
+	writeFile("proc/7/cgroup", "0::/escrowdb\n")
+	require.NoError(t, os.Symlink("7", filepath.Join(root, "proc/self")))
+	writeFile("cgroup/escrowdb/memory.max", "1000000000\n")
+	require.EqualValues(t, 900_000_000, readLimit())
+
+	writeFile("cgroup/escrowdb/memory.max", "4000000000\n")
+	require.EqualValues(t, 3_200_000<<10, readLimit())
+}

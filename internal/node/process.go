@@ -12,7 +12,7 @@ import (
 const rusageBlockSize = 512
 
 // addProcessCounters sets cpu_microseconds, its part cpu_system_microseconds, disk_bytes_written, heap_bytes and, on Linux, resident_bytes.
-func addProcessCounters(counters map[string]uint64, ballast []byte) {
+func addProcessCounters(counters map[string]uint64, ballast [][]byte) {
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
 		counters["cpu_microseconds"] = uint64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
@@ -27,7 +27,7 @@ func addProcessCounters(counters map[string]uint64, ballast []byte) {
 	}
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	metrics.Read(samples)
-	counters["heap_bytes"] = samples[0].Value.Uint64() - uint64(len(ballast))
+	counters["heap_bytes"] = samples[0].Value.Uint64() - uint64(len(ballast))*ballastChunkSize
 }
 
 // readCPUTime returns the time that all threads of the process have run.
