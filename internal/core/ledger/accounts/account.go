@@ -115,12 +115,13 @@ func (t *Table) FindNegativeShare() (key postings.AccountKey, found bool) {
 	return 0, false
 }
 
-// AccountMemorySize is the approximate number of bytes of memory that a replica needs for each account.
-const AccountMemorySize = 100
+// An account takes its row, its ID, and at most indexMemorySize bytes of the key index. The estimate is at least minAccountMemorySize,
+// which five regions and IDs of 20 bytes need.
+const indexMemorySize, minAccountMemorySize = 16, 100
 
-// EstimateMemorySize returns the number of bytes of memory that another replica of the shard would need.
+// EstimateMemorySize returns the number of bytes of memory that the accounts of a replica of the shard need.
 func (t *Table) EstimateMemorySize() uint64 {
-	return uint64(t.CountAccounts()) * AccountMemorySize
+	return uint64(t.CountAccounts()) * uint64(max(minAccountMemorySize, 8*t.rowWords+t.addedIDSize/max(1, t.addedRowCount)+indexMemorySize))
 }
 
 // ResolveAccount returns the row that record changes, creating it for an opening, or nil for a refusal.

@@ -97,6 +97,8 @@ type Table struct {
 	counts    [config.MaxRegions]int
 	// idChunks is indexed like rowChunks, and holds each ID after its length.
 	idChunks [config.MaxRegions][][]byte
+	// addedIDSize is the total length of the IDs of the addedRowCount calls of addRow.
+	addedIDSize, addedRowCount int
 	// stubChunks is indexed like rowChunks. stubCount is the sum over them.
 	stubChunks [config.MaxRegions][]*stubChunk
 	stubCount  int
@@ -217,6 +219,7 @@ func (t *Table) addRow(owner int, accountID []byte, currency money.Currency) (ha
 	account.setIDHash(shortenIDHash(hash))
 	account[2] = uint64(currency)<<currencyShift | uint64(len(*idChunk))
 	*idChunk = append(append(*idChunk, byte(len(accountID))), accountID...)
+	t.addedIDSize, t.addedRowCount = t.addedIDSize+len(accountID), t.addedRowCount+1
 	return hash, key
 }
 

@@ -31,3 +31,21 @@ func TestRebuildKeysSizesTheIndexOnceAndCoversEveryOwner(t *testing.T) {
 		require.Equal(t, expectedKey, key)
 	}
 }
+
+func TestMemoryEstimateCoversLongIDsAndManyRegions(t *testing.T) {
+	const accountCount = 20 * RowsPerChunk
+	for _, shape := range []struct{ regionCount, idLength int }{{5, 16}, {5, 120}, {16, 16}} {
+		table := NewTable(0, shape.regionCount)
+		for counter := range accountCount {
+			table.Add(0, fmt.Appendf(nil, "%0*d", shape.idLength, counter), 1)
+		}
+		size := 0
+		for index, rows := range table.rowChunks[0] {
+			size += 8*cap(rows) + cap(table.idChunks[0][index])
+		}
+		for _, partition := range &table.keys.partitions {
+			size += 8 * cap(partition.slots)
+		}
+		require.InEpsilon(t, size, table.EstimateMemorySize(), 0.1, "%+v", shape)
+	}
+}

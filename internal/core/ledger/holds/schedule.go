@@ -46,6 +46,12 @@ func (s *Schedule) UpdateOpenHolds(record *postings.Record) {
 // CountOpenHolds returns the number of this region's open holds.
 func (s *Schedule) CountOpenHolds() int { return s.OpenHolds.Len() }
 
+// EstimateMemorySize returns the number of bytes of memory that the open holds need.
+func (s *Schedule) EstimateMemorySize() uint64 {
+	const holdMemorySize = 160
+	return uint64(s.CountOpenHolds()) * holdMemorySize
+}
+
 // CountSelectedHolds returns the number of open holds, at most limit, that have no State or whose account satisfies isSelected.
 func (s *Schedule) CountSelectedHolds(limit int, isSelected func(account postings.AccountKey) bool) (count int) {
 	s.OpenHolds.VisitStates(postings.OpenHold{}, func(_ postings.OpenHold, state State) bool {

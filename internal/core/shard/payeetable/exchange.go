@@ -7,13 +7,12 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/background"
 	"woodhaven.example/escrowdb/internal/core/ledger"
-	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const (
-	// The table takes at most 1/memoryDivisor of the node's memory, and with the node's own accounts at most stateMemoryPercent.
+	// The table takes at most 1/memoryDivisor of the node's memory, and with the node's own accounts and holds at most stateMemoryPercent.
 	memoryDivisor, stateMemoryPercent = 2, 70
 	// The cache has 1/cacheDivisor of that, and the slice the rest.
 	cacheDivisor = 16
@@ -120,7 +119,7 @@ func (e *Exchange) Tick() {
 	}
 	e.keepUpWithImport(openedCount * (e.turn.ShardCount - replicaCount) / replicaCount)
 	memorySize := e.turn.Tuning.MemorySize
-	sizeLimit := min(memorySize/memoryDivisor, max(0, memorySize/100*stateMemoryPercent-accountCount*accounts.AccountMemorySize))
+	sizeLimit := min(memorySize/memoryDivisor, max(0, memorySize/100*stateMemoryPercent-e.estimateStateSize()))
 	e.fetcher.sizeLimit, e.GetTable().cacheBucketCount = sizeLimit-sizeLimit/cacheDivisor, sizeLimit/cacheDivisor/bucketSize>>partitionBits
 	// After a split, a replica counts foreign accounts too, so only the initial shard count gives a lower bound.
 	e.fetcher.fitSlice(accountCount / replicaCount * max(0, e.turn.InitialShardCount-replicaCount))
@@ -169,6 +168,16 @@ func (e *Exchange) observeReplicas() (replicaCount, accountCount, openedCount in
 		}
 	}
 	return replicaCount, accountCount, openedCount
+}
+
+// estimateStateSize returns the bytes of memory that the accounts and open holds of the node's replicas need.
+func (e *Exchange) estimateStateSize() (size int) {
+	for shard := range e.accountCounts {
+		if state := e.source.findLedger(shard); state != nil {
+			size += int(state.Accounts.EstimateMemorySize() + state.Holds.EstimateMemorySize())
+		}
+	}
+	return size
 }
 
 // keepUpWithImport runs steps in proportion to openedCount, the estimated openings of the other shards since the last tick.

@@ -183,8 +183,12 @@ func (r *testRegion) logEnvelope(sent sentEnvelope, envelope *wire.Envelope) {
 
 func (r *testRegion) openAccounts() {
 	state := r.ledgers[r.GetInteger("shard")]
+	digitCount := 1
+	if r.Command.HasArg("digits") {
+		digitCount = int(r.GetInteger("digits"))
+	}
 	for range r.GetInteger("count") {
-		r.OpenAccount(state, fmt.Sprintf("us.s%d-%d", r.GetInteger("shard"), state.Accounts.CountAccounts()), []int64{0, 0, 0})
+		r.OpenAccount(state, fmt.Sprintf("us.s%d-%0*d", r.GetInteger("shard"), digitCount, state.Accounts.CountAccounts()), []int64{0, 0, 0})
 	}
 }
 
@@ -255,7 +259,7 @@ func (r *testRegion) deliverPages() {
 // The node s0a leads shard 0, s0b and s0c follow it, and so on. `run quiet` omits the messages. Commands:
 //
 //	start shards=N                 replaces the nodes; a file starts with 2 shards
-//	open-many shard=N count=N      opens us.sSHARD-0, us.sSHARD-1, ...
+//	open-many shard=N count=N [digits=N]  opens us.sSHARD-0, us.sSHARD-1, ...
 //	node name=NAME [replaying] [silent] [share=PERCENT] [backfill-share=PERCENT] [memory=BYTES]
 //	hold-pages                     withholds pages from the requester
 //	deliver-pages indexes=(N,...)  delivers those of the withheld pages, and ends hold-pages

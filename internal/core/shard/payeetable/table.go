@@ -244,7 +244,8 @@ func (t *Table) selectClass(class valueClass) bool {
 func (t *Table) growPartition(partitionIndex uint16) {
 	p := &t.partitions[partitionIndex]
 	previous, bucketCount := p.buckets, 0
-	for phase := float64(partitionIndex) / (1 << partitionBits); bucketCount <= len(previous); p.growthCount++ {
+	// The bits are reversed so that the consecutive partitions of any slice have all phases.
+	for phase := float64(bits.Reverse16(partitionIndex)) / (1 << 16); bucketCount <= len(previous); p.growthCount++ {
 		bucketCount = int(math.Pow(growthFactor, float64(p.growthCount)+phase))
 	}
 	// The partition also uses the capacity that the allocator adds by rounding.

@@ -180,3 +180,14 @@ func TestFlippedBitCausesAMissInsteadOfAWrongPayee(t *testing.T) {
 	_, _, found = table.FindAccount("us.alice")
 	require.False(t, found, "a growth must not make the damaged entry valid")
 }
+
+func TestSliceGrowsEvenly(t *testing.T) {
+	table, random := newTestTable(1), rand.New(rand.NewPCG(2, 0))
+	table.setSlice(hashSlice{depth: segmentBits})
+	for count := 1; count <= 1_250_000; count++ {
+		table.insertEntries([]entry{{fingerprint: fingerprint{hash: random.Uint64(), partitionIndex: uint16(count % (1 << keyedPartitionBits))}}})
+		if count > 1_000_000 && 2*table.GetSize() > 35*count {
+			t.Fatalf("%d entries take %d bytes, expected at most 17.5 each", count, table.GetSize())
+		}
+	}
+}
