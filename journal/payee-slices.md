@@ -105,6 +105,34 @@ A holder timed out 40,000 and 23,000 times, so the slow followers, which no paym
 
 **Unexplained:** both runs were worst in their first half, although the second began with the first's caches. `bench` had read a million balances just before it. Not measured: a restart, a restore, and 50 clients.
 
+## A node out of memory
+
+An import of 400 million accounts into three regions of 42 shards ran on 381 machines with 3,983 MiB, no swap and no cgroup limit. One leader had 210 MB available before its change to two slices, and 20 MB before the one to four.
+About 8 million of its 9.5 million accounts in, it thrashed for six minutes, and the kernel killed it at 3,670 MiB. The other nodes survived, with a `heap_sys` of 3.9 GB, of which 768 MiB are the collector's ballast.
+
+**Wrong guess: the table's budget was too large.** A program that feeds one table and one shard the accounts of that import, with the node's collector settings and huge pages, had 2,606 and 2,851 MiB resident at the two changes, and 2,603 MiB at 8 million accounts.
+Its `heap_sys` ended at 3,859 MiB, like the survivors'. The killed node had 0.8 to 1 GiB more at each point.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| **The ballast can be resident.** The runtime clears a whole allocation that starts on a freed page, and a large configuration causes a collection before the ballast exists. | One of 465 starts, with 180 to 600 nodes in the configuration, had 792 MiB resident after a second, and the others at most 43. In a run on 400 machines, one node had 876 MiB more resident than its heap, and the others at most 143. The killed node's own start was not recorded. | The ballast is 192 allocations, so only those on freed pages are cleared. `TestBallastIsNotResidentAfterAFreedAllocation` failed 20 of 20 times before. |
+| Without a cgroup the collector had no limit. Garbage and unreleased pages were up to 29% of the state. | The table below | The limit is 80% of the machine's memory. |
+| A partition's growth phase followed its index, so all partitions of a slice grew at about the same time. | A quarter stayed at 1,400 MiB for a million accounts and then took 1,675, in new pages. | The phase is the index with its bits reversed. The same entries take 1,573 MiB. |
+| The budget assumed 100 bytes per account, and no holds. | With five regions, an ID of 120 bytes makes it 200. That run had short IDs. | The estimate uses the region count, the mean ID length and the open holds. |
+
+This is the program's peak resident size in MiB, from one run each on a loaded machine. The second column adds 300 MiB of other live heap. The collector took 0.4 to 0.6 s of about 100 in each run of the second column.
+
+| | Three regions | Five regions, and 300 MiB |
+| --- | --- | --- |
+| Before, with a ballast that is not resident | 3,118 | 3,579 |
+| With the limit | 3,140 | 3,198 |
+| With the limit and even growth | 2,855 | 3,171 |
+
+**Not built:** 60% instead of 70% for the table and the accounts would need eight slices with 42 or 48 shards, which [overload the followers](#measurements). A collector percentage that follows the heap could replace the ballast, but it
+changes the pacing of the gateways' small heaps, and needs a run at full size. The rewrite of the stored table copies 256 KiB at a time, and a change of slices allocates nothing.
+
+**What remains:** the budget does not see a heal's net changes or a snapshot. They have the tenth between the 70% and the collector's limit, and beyond that the collector runs continuously while they use the last fifth.
+
 ## The rules in full
 
 A payee table that would exceed its memory keeps one **slice** of the account hashes: a half, a quarter, and so on down to a 32nd. Consecutive nodes keep different slices. A sixteenth of that
