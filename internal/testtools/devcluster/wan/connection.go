@@ -15,6 +15,8 @@ const drainTimeout = 5 * time.Second
 // When one side closes, its socket is released at once and whatever was travelling toward it is discarded. Its own
 // last bytes and the close reach the other side like any data, so they wait while that direction is blocked.
 // Half-closed connections are not supported: the end of a side's stream counts as its close.
+//
+// A client that closes before the emulated handshake ends has canceled its dial, so target gets no connection.
 func proxyConnection(ctx context.Context, client *net.TCPConn, target string, outbound, inbound *link) {
 	toServer, toClient := newPipe(ctx, outbound), newPipe(ctx, inbound)
 	handshakeContext, abandonHandshake := context.WithCancel(ctx)
@@ -24,9 +26,7 @@ func proxyConnection(ctx context.Context, client *net.TCPConn, target string, ou
 
 	goroutines.Go(func() {
 		receiveUntilClose(ctx, client, toServer, toClient)
-		if outbound.isBlocked() || inbound.isBlocked() {
-			abandonHandshake()
-		}
+		abandonHandshake()
 	})
 	goroutines.Go(func() { toClient.deliverTo(client) })
 

@@ -197,6 +197,16 @@ func TestClosedConnectionsAreReleasedDuringPartition(t *testing.T) {
 	require.Eventually(t, func() bool { return runtime.NumGoroutine() <= initialCount+1 }, testTimeout, time.Millisecond)
 }
 
+func TestConnectionClosedDuringHandshakeIsReleased(t *testing.T) {
+	f := newFixture(t, topology.Link{RoundTripMillis: float64(4 * testTimeout.Milliseconds())})
+	initialCount := runtime.NumGoroutine()
+	client := f.dialProxy()
+	// require.Eventually runs the condition in a goroutine of its own.
+	require.Eventually(t, func() bool { return runtime.NumGoroutine() >= initialCount+3 }, testTimeout, time.Millisecond)
+	require.NoError(t, client.Close())
+	require.Eventually(t, func() bool { return runtime.NumGoroutine() <= initialCount+1 }, testTimeout, time.Millisecond)
+}
+
 func TestSampleDelayModelsRetransmission(t *testing.T) {
 	const sampleCount, delay = 100_000, 50 * time.Millisecond
 	lossyLink := newLink(topology.Link{RoundTripMillis: 100, LossPercent: 10})
