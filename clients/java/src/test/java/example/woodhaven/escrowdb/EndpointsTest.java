@@ -57,11 +57,12 @@ final class EndpointsTest extends ClientFixture {
     EscrowClient client = openTlsClient("127.0.0.1:" + node.getPort(), certificate, List.of());
     client.deposit(DEPOSIT).join();
     waitUntil(() -> node.streamHeaders.size() >= 2);
-    node.streamHeaders.clear();
-    assertHandshakeFails("localhost", openTlsClient("localhost:" + node.getPort(), certificate, List.of()));
-    assertHandshakeFails("PKIX", openTlsClient("127.0.0.1:" + node.getPort(), createCertificate("other"), List.of()));
-    assertHandshakeFails("revoked", openTlsClient("127.0.0.1:" + node.getPort(), certificate, List.of(SERIAL_NUMBER)));
-    assertEquals(List.of(), node.streamHeaders);
+    // The accepted client may reopen its streams at any time, so the others get their own node with the same certificate.
+    FakeNode rejectedNode = addResource(new FakeNode(loadServerContext("node")));
+    assertHandshakeFails("localhost", openTlsClient("localhost:" + rejectedNode.getPort(), certificate, List.of()));
+    assertHandshakeFails("PKIX", openTlsClient("127.0.0.1:" + rejectedNode.getPort(), createCertificate("other"), List.of()));
+    assertHandshakeFails("revoked", openTlsClient("127.0.0.1:" + rejectedNode.getPort(), certificate, List.of(SERIAL_NUMBER)));
+    assertEquals(List.of(), rejectedNode.streamHeaders);
 
     node.status = node.status.toBuilder().addRevokedCertificates(SERIAL_NUMBER).build();
     node.advice = ResultBatch.newBuilder().setSettingsDigest(1).build();
