@@ -61,8 +61,9 @@ Every record is also checked with the rules of `remote_check.py`: no overdraft, 
 | 4 | `split`; `gateways` | 44,581; 42,677 | No violation |
 | 4 | `regions`; `split`, after all fixes | 69,319; 48,085 | No violation |
 | 4 | `gateways`, after all fixes | 41,291 | 1 `running_node_answers`: a client called the added gateway while `cluster add` was starting it. |
+| 5 | `gateways` | 36,868 | No violation |
 
-In the last three runs, the slowest deposit took 0.17 s during a split and 0.08 s during a hub's outage, and convergence at most 2.2 s. Every rule reported its mutations: 24, 20 and 4 rules by scenario.
+In the three runs of seed 4 after all fixes, the slowest deposit took 0.17 s during a split and 0.08 s during a hub's outage, and convergence at most 2.2 s. Every rule reported its mutations: 24, 20 and 4 rules by scenario.
 
 | Feature | Count in those runs |
 | --- | --- |
@@ -81,7 +82,7 @@ These rules were changed after a violation:
 - `local_write_available` excuses the retryable error of a node that reopens its replicas, which the documents compare to a rolling restart.
 - `route_omits_failed_gateway` applies to the answers of gateways, at which a client refreshes its routes. They dropped a failed one within 1.01 s. Other nodes listed it for the whole outage of 4.5 s, which api.md now says.
 - `feature_occurred` requires a list of accounts across a split, and no longer across a retirement, whose command outlasted every such list.
-- `running_node_answers` excuses a node during its `cluster add`, since a dev cluster lists it as it starts the process. The last `gateways` record then has no violation.
+- `running_node_answers` excuses a node during its `cluster add`, since a dev cluster lists it as it starts the process. That `gateways` record then has no violation.
 - Random faults now end after 25 s, so that the whole check has a bounded time. `MAX_FAULT_PERIOD_SECONDS` lengthens that.
 
 ## Findings
