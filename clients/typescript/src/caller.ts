@@ -7,13 +7,13 @@ import { encodeRequest, validateMessage } from "./encoding.js";
 import { ConflictError, InvalidRequestError, RecordError, RefusedError, UnavailableError, UnknownOutcomeError, type EscrowError } from "./errors.js";
 import type { Failover } from "./failover.js";
 import { Consistency, Durability, ErrorCause, Ledger, OperationSchema, Status } from "./generated/escrowdb/v1/ledger_pb.js";
-import type { Account, GetAccountRequest, Operation, Payment, Result, WriteResponse } from "./generated/escrowdb/v1/ledger_pb.js";
+import type { Account, GetAccountRequest, GetPaymentRequest, Operation, Payment, Result, WriteResponse } from "./generated/escrowdb/v1/ledger_pb.js";
 import { mintFollowUpId, mintId } from "./ids.js";
 import type { Node } from "./node.js";
 import { validateTimeout, type CallOptions, type Settings } from "./options.js";
 import { Recorder } from "./record.js";
 import type { Region } from "./region.js";
-import { mergeTokens, TokenSet } from "./tokens.js";
+import { hasOnlyFormat1, mergeTokens, TokenSet } from "./tokens.js";
 
 const MAX_BACKOFF_MS = 250;
 const MAX_LONG_BACKOFF_MS = 1000;
@@ -33,6 +33,7 @@ interface WriteFields {
   holdId?: string | undefined;
   paymentId?: string | undefined;
   durability?: Durability | undefined;
+  matchAnyRegion?: boolean | undefined;
 }
 
 /** The region of a unary call: a fixed one, or else the current one. It is set to the one that has answered. */
@@ -46,6 +47,8 @@ class Call extends Deadline {
   writeId: string | undefined;
   /** The account whose shard executes an operation. */
   accountId = "";
+  /** A node of the previous release would ignore `matchAnyRegion` or the operation's own token, and give a wrong answer. */
+  needsVersion6 = false;
   failureCount = 0;
   lastFailure: AttemptError | undefined;
 
@@ -105,6 +108,7 @@ export class Caller {
       }
       call.writeId = id ||= mintId(this.failover.current.regionName);
       call.accountId = getAccountId(request);
+      call.needsVersion6 = request.matchAnyRegion === true;
       const needsTwoRegions = request.durability === Durability.two_regions;
       const response = await this.#sendWrite(call, encodeOperation(name, { ...request, id }), needsTwoRegions);
       try {
@@ -122,6 +126,9 @@ export class Caller {
       const body = encodeOperation(name, request);
       call.accountId = getAccountId(request);
       const { consistencyToken } = options;
+      call.needsVersion6 =
+        !this.failover.current.hasVersion6 &&
+        ((request as Partial<GetPaymentRequest>).matchAnyRegion === true || hasOnlyFormat1(consistencyToken ?? this.token.formatSummary()));
       const isSession = (request as Partial<GetAccountRequest>).consistency === Consistency.session;
       const outcome = await this.#retryAttempts<Result>(call, {}, (node, done) => {
         const token = consistencyToken ?? (isSession ? this.token.formatAll() : this.token.formatSummary());
@@ -246,7 +253,7 @@ export class Caller {
         call.lastFailure ??= region.explainDelay();
         throw call.newExpiryError();
       }
-      const node = region.selectNode(call.accountId, previous);
+      const node = call.needsVersion6 && !region.hasVersion6 ? undefined : region.selectNode(call.accountId, previous);
       const outcome = node ? await call.waitFor<Answer | AttemptError>((done) => startAttempt(node, done)) : region.findRejection();
       if (outcome === undefined) {
         await call.waitFor(this.failover.waitForChange);

@@ -32,6 +32,8 @@ export class Region implements NodeOwner {
   availableTime = -Infinity;
   /** A status has listed none of the client's addresses. */
   isBehindProxy = false;
+  /** A status has shown cluster version 6, which never falls. Until then, a node may be of a release that ignores its fields. */
+  hasVersion6 = false;
   /** The gateways precede the other nodes. */
   #ranking: Node[] = [];
   /** The gateways of the routes, and then as many of the ranking as MIN_STREAM_COUNT needs. */
@@ -175,6 +177,7 @@ export class Region implements NodeOwner {
     const message = `the cluster version is ${version}, and this client needs ${MIN_CLUSTER_VERSION}`;
     this.#versionFailure = version < MIN_CLUSTER_VERSION ? new AttemptError(source.endpoint.name, status.UNAVAILABLE, message) : undefined;
     if (this.#versionFailure) this.scheduleStatus();
+    else this.hasVersion6 = true;
     if (nodeStatus.configurationVersion >= this.#configurationVersion) {
       this.#configurationVersion = nodeStatus.configurationVersion;
       this.#discoverNodes(nodeStatus);

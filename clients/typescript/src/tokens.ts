@@ -30,6 +30,11 @@ function parseToken(token: string): Element[] {
     });
 }
 
+/** Reports whether `token` has elements, and none of format 2, which would prove cluster version 6. */
+export function hasOnlyFormat1(token: string): boolean {
+  return token !== "" && !token.includes(".");
+}
+
 function widenToRegion(element: Element): Element {
   const { origin, timestamp } = element;
   return timestamp === "" ? element : { text: `${origin}.t${timestamp}`, origin, key: origin, timestamp };

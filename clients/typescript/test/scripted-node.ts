@@ -29,6 +29,7 @@ export class ScriptedNode {
   status = create(NodeStatusSchema, { region: "us", ready: true, version: { clusterVersion: 6 } });
   isPaused = false;
   probeCount = 0;
+  statusCount = 0;
   probeDelayMs = 0;
   readonly batches: OperationBatch[] = [];
   readonly server = new Server();
@@ -60,6 +61,7 @@ export class ScriptedNode {
       });
     });
     this.#register(Ledger.method.getStatus, "unary", (_: unknown, respond: sendUnaryData<object>) => {
+      this.statusCount++;
       if (!this.isPaused) respond(null, this.status);
     });
     this.#register(Ledger.method.getGatewayRoutes, "unary", (_: unknown, respond: sendUnaryData<object>) => {

@@ -78,6 +78,10 @@ final class Call<R extends Message> {
     return Methods.getText(request, "durability").equals(Durability.two_regions.name());
   }
 
+  boolean matchesAnyRegion() {
+    return Boolean.parseBoolean(Methods.getText(request, "match_any_region"));
+  }
+
   /** Returns the ID of a write, and first mints it if there is none. A cancellation calls it on its own thread. */
   synchronized String assignId() {
     if (needsId()) {

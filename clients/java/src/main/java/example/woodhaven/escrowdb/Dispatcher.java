@@ -43,6 +43,8 @@ final class Dispatcher {
   final TokenSet tokens = new TokenSet();
   /** The monitor's time. It counts ticks, so that a pause of this process, as for garbage collection, makes no node look silent. */
   long timeMillis;
+  /** A status has shown cluster version 6, which never falls. Until then, a node may ignore match_any_region, and execute a repeat again. */
+  boolean hasVersion6;
   private final EventLoop loop = LOOPS.next();
   private final Executor executor;
   private final int maxPendingCalls;
@@ -142,6 +144,12 @@ final class Dispatcher {
     Link link = region.selectLink(call.request, call.lastLink);
     if (link == null || call.needsId() && !failover.canMintId()) {
       region.findRejection().ifPresentOrElse(rejection -> handleFailure(call, null, rejection), () -> waitingCalls.add(call));
+      return;
+    }
+    if (!hasVersion6 && call.matchesAnyRegion()) {
+      call.lastFailure = Failure.fromMessage(link.node.address, "match_any_region needs cluster version 6, which no node has reported");
+      link.markStatusStale();
+      waitingCalls.add(call);
       return;
     }
     if (call.isWrite) {

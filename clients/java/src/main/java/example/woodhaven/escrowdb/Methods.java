@@ -65,7 +65,7 @@ final class Methods {
     return message.getDescriptorForType().findFieldByName(name) != null;
   }
 
-  /** Returns the text of a string or enum field, or the empty string if the message's type has none of that name. */
+  /** Returns the text of a string, enum or bool field, or the empty string if the message's type has none of that name. */
   static String getText(Message message, String name) {
     FieldDescriptor field = message.getDescriptorForType().findFieldByName(name);
     return field == null ? "" : message.getField(field).toString();

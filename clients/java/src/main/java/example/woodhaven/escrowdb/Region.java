@@ -96,8 +96,9 @@ final class Region {
         + nodes.values().stream().filter(node -> node.failure != null).findFirst().map(node -> ": " + node.failure).orElse("");
   }
 
-  /** Follows the nodes and revocations in status. A list without any known address is ignored, since the client then uses a proxy. */
+  /** Follows the cluster version, nodes and revocations in status. A list without any known address is ignored, since the client then uses a proxy. */
   void adoptStatus(NodeStatus status) {
+    dispatcher.hasVersion6 |= status.getVersion().getClusterVersion() >= 6;
     dispatcher.channels.addRevocations(status.getRevokedCertificatesList());
     if (status.getConfigurationVersion() < configurationVersion
         || status.getNodesList().stream().noneMatch(entry -> nodes.containsKey(entry.getGrpcAddress()))) {
