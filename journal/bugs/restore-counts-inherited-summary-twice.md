@@ -8,3 +8,6 @@ and its digest of IDs cover the whole parent, and a restore puts them into the r
 The command committed only while no shard lacked history, but a net change could arrive between that check and the region's split.
 
 **Fix.** The command [locks every region](../split.md#no-summary-at-a-split) against net changes before its last check, so no shard splits with one. `TestRegionIsRestoredFromANetChangeOfBeforeASplit` shows it.
+
+**Open.** The lock and the commit are separate changes, so another command can remove a lock between them: an abort, a restore, or a second `split-shards` that finds a condition unmet. The region must also adopt a net change
+before it learns of the commit. `TestRegionIsRestoredAfterASplitWhoseLockWasRemoved` commits without locks, and is expected to fail.

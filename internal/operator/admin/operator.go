@@ -43,6 +43,7 @@ type Operator struct {
 	excludedRegions []string
 	// preferredNodeIndex selects the node through which streams are read. It moves on after a failure.
 	preferredNodeIndex atomic.Int64
+	splitLockTimeout   time.Duration
 }
 
 // Connect fetches the configuration from the nodes of endpoints, whose token needs the admin scope.
@@ -51,7 +52,7 @@ func Connect(ctx context.Context, endpoints *client.Endpoints, logger *log.Logge
 }
 
 func newOperator(endpoints *client.Endpoints, excludedRegions []string, logger *log.Logger) *Operator {
-	o := &Operator{endpoints: endpoints, logger: logger, addresses: map[string]string{}, excludedRegions: excludedRegions}
+	o := &Operator{endpoints: endpoints, logger: logger, addresses: map[string]string{}, excludedRegions: excludedRegions, splitLockTimeout: defaultSplitLockTimeout}
 	for name, region := range endpoints.Regions {
 		for _, node := range region.Nodes {
 			if !slices.Contains(excludedRegions, name) {

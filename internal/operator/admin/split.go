@@ -8,11 +8,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/link"
 )
+
+// defaultSplitLockTimeout bounds the lock or unlock of one region, so that one without a quorum does not keep the others locked.
+const defaultSplitLockTimeout = 15 * time.Second
 
 // SelectSplitTarget returns the shard count that a split without an explicit one leads to: that of a pending split, or else twice the present
 // one. The latter needs more idle nodes than a region keeps as spares, so that repeating a command whose split has ended meanwhile does not
@@ -180,7 +184,8 @@ func (o *Operator) SplitShards(ctx context.Context, targetCount int, skipsCommit
 		next := o.Cluster.NewSuccessor()
 		next.CommitSplit(targetCount)
 		if err := o.ApplyDurably(ctx, next); err != nil {
-			return err
+			// A node may have the commit, so the locks must stay.
+			return fmt.Errorf("commit the split: %w; repeat the command, since a locked region converges slowly after a partition", err)
 		}
 	}
 	for _, region := range o.Cluster.ListMemberRegions() {
@@ -209,35 +214,61 @@ func (o *Operator) placeChildGroups(ctx context.Context, targetCount int) error 
 	})
 }
 
-// prepareCommit locks every region, unless skipsLock is set, and returns "". Or it returns an unmet condition, and leaves none locked, since a
-// locked region would catch up slowly after a partition.
+// prepareCommit locks every region, unless skipsLock is set, and returns "". Or it returns an unmet condition or an error, and unlocks them, also
+// after the end of ctx, since a locked region would catch up slowly after a partition.
 func (o *Operator) prepareCommit(ctx context.Context, targetCount int, skipsLock bool) (string, error) {
 	condition, err := o.findUnmetCommitCondition(ctx, targetCount)
 	if err == nil && condition == "" && !skipsLock {
-		err = o.setSplitLocks(ctx, true)
-		// A net change may have arrived between the first check and the lock.
-		for _, region := range o.Cluster.ListMemberRegions() {
-			if state := o.Cluster.GetSplitState(region); state == config.SplitLocked {
-				condition = cmp.Or(condition, FindMissingHistory(o.Cluster, region, o.FetchStatuses(ctx, region)))
-			} else if o.Cluster.ShardCount < targetCount {
-				condition = fmt.Sprintf("the split of region %s is not locked", o.Cluster.Regions[region].Name)
-			}
+		if condition, err = o.lockRegions(ctx, targetCount); err == nil && condition == "" {
+			return "", nil
 		}
 	}
-	if err != nil || condition != "" || skipsLock {
-		err = errors.Join(err, o.setSplitLocks(ctx, false))
+	for _, region := range o.Cluster.ListMemberRegions() {
+		if unlockErr := o.setSplitLock(ctx, region, false); unlockErr != nil {
+			unlockErr = fmt.Errorf("region %s may still be locked, and then converges slowly after a partition until the command is repeated or aborted: %w",
+				o.Cluster.Regions[region].Name, unlockErr)
+			if err == nil && condition != "" {
+				condition += "; " + unlockErr.Error()
+			} else {
+				err = errors.Join(err, unlockErr)
+			}
+		}
 	}
 	return condition, err
 }
 
-// setSplitLocks stops at the first failure to lock, but tries to unlock every region.
-func (o *Operator) setSplitLocks(ctx context.Context, isLocked bool) (err error) {
+// lockRegions returns why the split cannot be committed after all, or "".
+func (o *Operator) lockRegions(ctx context.Context, targetCount int) (condition string, _ error) {
 	for _, region := range o.Cluster.ListMemberRegions() {
-		if next := PlanSplitLock(o.Cluster, region, isLocked); next != nil && (err == nil || !isLocked) {
-			err = errors.Join(err, o.Apply(ctx, next))
+		if err := ctx.Err(); err != nil {
+			return "", err
+		}
+		if err := o.setSplitLock(ctx, region, true); errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Sprintf("lock region %s: %v", o.Cluster.Regions[region].Name, err), nil
+		} else if err != nil {
+			return "", err
 		}
 	}
-	return err
+	// A net change may have arrived between the first check and the lock.
+	for _, region := range o.Cluster.ListMemberRegions() {
+		if o.Cluster.GetSplitState(region) == config.SplitLocked {
+			condition = cmp.Or(condition, FindMissingHistory(o.Cluster, region, o.FetchStatuses(ctx, region)))
+		} else if o.Cluster.ShardCount < targetCount {
+			condition = fmt.Sprintf("the split of region %s is not locked", o.Cluster.Regions[region].Name)
+		}
+	}
+	return condition, ctx.Err()
+}
+
+// setSplitLock ignores the end of ctx, which would leave its outcome unknown.
+func (o *Operator) setSplitLock(ctx context.Context, region int, isLocked bool) error {
+	next := PlanSplitLock(o.Cluster, region, isLocked)
+	if next == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), o.splitLockTimeout)
+	defer cancel()
+	return o.Apply(ctx, next)
 }
 
 func (o *Operator) findUnmetCommitCondition(ctx context.Context, targetCount int) (string, error) {

@@ -8,6 +8,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/operator/admin"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -78,22 +79,41 @@ func (r *scriptedRun) readAllBalances(region int) (balances []string) {
 	return balances
 }
 
-// The commits skip the locks, as if a concurrent abort had removed them. The sums that eu would relay then wait for a backfill. If its
+// commitWithoutLocks splits the regions as if another command had removed their locks.
+func (r *scriptedRun) commitWithoutLocks(split *splitOperator) {
+	for region := range r.regions {
+		split.sendCommit(r.drawServer(region))
+	}
+	split.waitUntilFinished()
+}
+
+func TestRegionIsRestoredAfterASplitWhoseLockWasRemoved(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	r, split := startSplitAfterNetChange(t)
+	r.commitWithoutLocks(split)
+	r.client.waitForCalls()
+	for _, lost := range r.regions[regionUS].nodes {
+		lost.cutPower()
+	}
+	r.unblockLinks()
+	err := r.catchFailure(func() { r.restoreRegion(regionUS, nil) })
+	if err != nil {
+		require.ErrorContains(t, err, "differ from the net inflow")
+	}
+	knownbugs.ExpectFailure(t, "restore-counts-inherited-summary-twice", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// After a split without locks, the sums that eu would relay wait for a backfill. If its
 // replicas counted as warming up meanwhile, no child would be ready, and the regions that have split again would never send that backfill.
 func TestRegionThatLacksInheritedHistorySplitsAgain(t *testing.T) {
 	t.Parallel()
 	r, split := startSplitAfterNetChange(t)
-	commitWithoutLocks := func() {
-		for region := range r.regions {
-			split.sendCommit(r.drawServer(region))
-		}
-		split.waitUntilFinished()
-	}
-	commitWithoutLocks()
+	r.commitWithoutLocks(split)
 	require.ErrorContains(t, r.catchFailure(split.verifyHistories), "lacked history")
 	r.runLoad(time.Second)
 	split.prepareSplit()
-	commitWithoutLocks()
+	r.commitWithoutLocks(split)
 	r.unblockLinks()
 	r.client.waitForCalls()
 	r.resolveOutcomes()

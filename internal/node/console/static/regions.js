@@ -5,12 +5,12 @@ import {listNodes, listRegions} from './samples.js';
 
 /** @typedef {import('./samples.js').ClusterReport} ClusterReport */
 /** @typedef {import('./samples.js').Replica & {node: string}} PlacedReplica */
-/** @typedef {'Ready' | 'Preparing a split' | 'Splitting' | 'Joining' | 'Draining' | 'Retiring' | 'Slow node' | 'Degraded' | 'Closed after a restore' | 'No leader' | 'No majority' | 'No answer'} RegionState */
+/** @typedef {'Ready' | 'Preparing a split' | 'Locked for a split' | 'Splitting' | 'Joining' | 'Draining' | 'Retiring' | 'Slow node' | 'Degraded' | 'Closed after a restore' | 'No leader' | 'No majority' | 'No answer'} RegionState */
 
 export const replicaCount = 3;
 /** @type {Record<RegionState, 'good' | 'warning' | 'bad'>} */
 export const stateSeverities = {
-  'Ready': 'good', 'Preparing a split': 'good', 'Splitting': 'warning', 'Joining': 'warning', 'Draining': 'warning', 'Retiring': 'warning',
+  'Ready': 'good', 'Preparing a split': 'good', 'Locked for a split': 'warning', 'Splitting': 'warning', 'Joining': 'warning', 'Draining': 'warning', 'Retiring': 'warning',
   'Slow node': 'warning', 'Degraded': 'warning', 'Closed after a restore': 'bad', 'No leader': 'bad', 'No majority': 'bad', 'No answer': 'bad',
 };
 const joiningStates = ['preparing', 'joining', 'member'];
@@ -72,6 +72,7 @@ export function getRegionState(report, region) {
   if (readyCount > 0 && lifecycleStates.some((state) => state === 'stopping' || state === 'sealed')) return 'Retiring';
   if (readyCount > 0 && lifecycleStates.includes('draining')) return 'Draining';
   if (readyCount > 0 && nodes.some((node) => node.report?.status.split_state === 'committed')) return 'Splitting';
+  if (readyCount > 0 && nodes.some((node) => node.report?.status.split_state === 'locked')) return 'Locked for a split';
   if (readyCount > 0 && nodes.some((node) => node.report?.status.split_state === 'preparing')) return 'Preparing a split';
   if (readyCount > 0) return describeSlowNodes(nodes).length > 0 ? 'Slow node' : 'Ready';
   if (!nodes.some((node) => node.report)) return 'No answer';
