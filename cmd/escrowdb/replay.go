@@ -38,17 +38,19 @@ func newReplayCommand() *cobra.Command {
 
 A write that survived is skipped, one from a summarized period is recorded without effect, and a lost one gets the effect that
 it was confirmed with. Pass the files of all clients together. The command needs an admin token, and can be run again. It
-exits with 1 if a write or an unpaid advance needs attention. Afterwards, run "escrowdb open".
+exits with 1 if a write, an unpaid advance or an inferred forwarding transfer needs attention.
+Afterwards, run "escrowdb open".
 
 It replays all closed regions together. In a region that "open --accept-unreplayed" has restricted, it only records the
 summarized writes, and gives their holds back their state.`,
 		Args: requireArguments(func(count int) bool { return count > 0 }),
 		RunE: func(command *cobra.Command, paths []string) error {
 			report, err := replayFiles(command.Context(), &flags, paths, log.New(command.ErrOrStderr(), "", 0))
-			if err != nil {
+			if report == nil {
 				return err
 			}
-			return printReplayReport(command.OutOrStdout(), &flags, report)
+			reportError := printReplayReport(command.OutOrStdout(), &flags, report)
+			return errors.Join(err, reportError)
 		},
 	}
 	flags.registerConnectionFlags(command, replayBatchTimeout, "the only restricted `region` to complete (default: all closed regions, or else all restricted ones)")
@@ -142,12 +144,20 @@ func printReplayReport(output io.Writer, flags *apiFlags, report *replay.Report)
 		}
 		problems.addRow(line, problem.Account, problem.ID, problem.Outcome, problem.Message)
 	}
-	err := flags.printOutput(output, report, counts, problems)
+	forwardings := outputTable{{"REGION", "FORWARDED FROM", "TO", "AMOUNT", "FOR THE DEBITS OF"}}
+	for _, forwarding := range report.InferredForwardings {
+		forwardings.addRow(forwarding.Region, forwarding.Account, forwarding.Successor, forwarding.Amount, forwarding.DeficitAccount)
+	}
+	err := flags.printOutput(output, report, counts, problems, forwardings)
 	if err == nil && len(report.Problems) > 0 {
 		err = fmt.Errorf("the replay is complete, except for the %d listed writes", len(report.Problems)-report.Counts[replay.UnpaidAdvance])
 		if count := report.Counts[replay.UnpaidAdvance]; count > 0 {
 			err = fmt.Errorf("%w and %d unpaid advances", err, count)
 		}
+	}
+	if count := len(report.InferredForwardings); count > 0 {
+		err = errors.Join(err, fmt.Errorf("the replay has made the %d listed forwarding transfers past a freeze or closure, since confirmed debits lacked that money, "+
+			"and no further run lists them; if the record lacks a credit that had funded those debits, transfer the amounts back after the opening", count))
 	}
 	return err
 }

@@ -15,8 +15,12 @@
   histories. Such an account now keeps its share until the deficits are known.
 - **Rejected**, and not built: assuming that the region had applied nothing since its history ends. That needs no deficits, and is exact for a partition. But after a restore of all regions from a backup, it empties
   every account that was frozen since. Forwarding only what all regions have seen would make the replay exact, but a cut-off region would forward nothing.
-- **Cost.** If the record lacks the funding of a successor's debit, and a predecessor has such a late freeze, the replay takes the amount from the frozen account, and lists nothing. This design was first rejected for that.
+- **Cost.** If the record lacks the funding of a successor's debit, and a predecessor has such a late freeze, the replay takes the amount from the frozen account, and at first listed nothing. This design was first rejected for that.
   But the region had not been reported as having applied that freeze, unless it is its own, and the alternative fails on a complete record.
+- **Review**, by a model that did not write the code. Before, a complete record left a confirmed debit `unfunded`, and the remedy was an invented deposit and a withdrawal from a frozen account. That is worse than a
+  transfer that is wrong only with a missing or unanswered credit, and that one transfer reverses. But it must be visible, so `replay` lists each one and exits with 1, also if its response was lost or the run fails later.
+  A route from an account that the same pass has credited now waits for the next pass, since by the code it would have forwarded that credit too, beyond the listed amount. The test is `TestReplayListsWhatItForwardsPastAFreeze`.
+  A run that is killed lists nothing: the transfer is then only in the account's entries.
 - **Left**, as part of [K6](k06-replay-is-not-exact.md). What no debit has spent follows the restriction, although the lost region may have forwarded it. That includes its own lost restriction if the record lacks the
   earlier closure (`TestReplayOfALostFreezeWhoseClosureHasNoLine`), since asking about every frozen account would cost a call each. The table keeps four closures of an account. Several
   accounts with late closures are assigned to the deficits greedily, which by the code can leave a debit `unfunded`. No seed has shown that.

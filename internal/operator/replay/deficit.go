@@ -2,6 +2,7 @@ package replay
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -12,6 +13,16 @@ import (
 
 // No record tells when a lost region applied a freeze or a further closure of a closed account. But a confirmed debit that lacks money which
 // only the state before it can have brought shows that the region had forwarded that amount. So the replay forwards that much, and no more.
+
+// InferredForwarding is a forwarding transfer that the replay has made past a freeze or a later closure of Account, because DeficitAccount
+// lacked Amount. It is wrong if the record lacks a credit of DeficitAccount, which only the operator can tell.
+type InferredForwarding struct {
+	Region         string `json:"region"`
+	Account        string `json:"account_id"`
+	Successor      string `json:"successor"`
+	Amount         int64  `json:"amount,string"`
+	DeficitAccount string `json:"deficit_account_id"`
+}
 
 // forwardingRoute leads from an account with a late restriction, through successorID, to an account with a deficit.
 type forwardingRoute struct {
@@ -43,22 +54,60 @@ func (r *replayer) forwardDeficits(problems []Problem, isUnfunded map[string]boo
 	slices.SortStableFunc(routes, func(a, b forwardingRoute) int {
 		return cmp.Or(cmp.Compare(a.hopCount, b.hopCount), cmp.Compare(len(a.source.SuccessorIds), len(b.source.SuccessorIds)))
 	})
+	isCredited := map[string]bool{}
 	for _, route := range routes {
 		amount := min(route.source.KeptAmount, deficits[route.targetID])
 		if amount == 0 {
 			continue
 		}
-		isForwarded, err := r.forwardAccount(route.region, &pb.LateRestriction{
-			AccountId: route.source.AccountId, KeptAmount: route.source.KeptAmount - amount, SuccessorIds: []string{route.successorID},
-		})
+		if isCredited[route.source.AccountId] {
+			break // Its KeptAmount is outdated, so it would forward more than amount. The next call lists it again.
+		}
+		isForwarded, err := r.forwardAlongRoute(route, amount)
 		if err != nil {
 			return false, err
 		}
 		if isForwarded {
+			isCredited[route.successorID] = true
 			route.source.KeptAmount, deficits[route.targetID], hasForwarded = route.source.KeptAmount-amount, deficits[route.targetID]-amount, true
 		}
 	}
 	return hasForwarded, nil
+}
+
+// forwardAlongRoute moves amount to the successor of route, and adds that to r.inferredForwardings, also if the outcome is unknown.
+func (r *replayer) forwardAlongRoute(route forwardingRoute, amount int64) (isForwarded bool, err error) {
+	request := &pb.LateRestriction{AccountId: route.source.AccountId, KeptAmount: route.source.KeptAmount - amount, SuccessorIds: []string{route.successorID}}
+	if isForwarded, err = r.forwardAccount(route.region, request); !isForwarded && err == nil {
+		// An attempt whose response was lost may have forwarded it.
+		var current *pb.LateRestriction
+		current, err = r.fetchClosedAccount(route.region, request.AccountId)
+		isForwarded = current != nil && current.KeptAmount <= request.KeptAmount
+	}
+	if isForwarded || err != nil {
+		r.inferredForwardings = append(r.inferredForwardings,
+			InferredForwarding{r.cluster.Regions[route.region].Name, request.AccountId, route.successorID, amount, route.targetID})
+	}
+	return isForwarded, err
+}
+
+// fetchClosedAccount returns the share and the possible successors of an account in region, or nil if it has no such successor.
+func (r *replayer) fetchClosedAccount(region int, accountID string) (*pb.LateRestriction, error) {
+	message := &pb.AnsweredWrite{ShareForwarding: &pb.ShareForwarding{ListsLateRestrictions: true, OnlyAccountId: accountID}}
+	result, err := r.callShard(region, ids.GetShard(accountID, r.cluster.ShardCount), message)
+	if restrictions := result.GetLateRestrictions().GetRestrictions(); len(restrictions) > 0 {
+		return restrictions[0], err
+	}
+	return nil, err
+}
+
+// addInferredForwardings adds those of a failed run to its error, since a further run does not list them.
+func (r *replayer) addInferredForwardings(err error) error {
+	for _, forwarding := range r.inferredForwardings {
+		err = fmt.Errorf("%w\nregion %s may have forwarded %d from %s to %s past a freeze or closure, since %s lacked it; a further run does not list that",
+			err, forwarding.Region, forwarding.Amount, forwarding.Account, forwarding.Successor, forwarding.DeficitAccount)
+	}
+	return err
 }
 
 // fetchDeficits returns what each account would lack, if anything, after all unfunded writes of problems and the repayment of its advances.
@@ -123,15 +172,11 @@ func (s *routeSearch) appendRoutes(routes []forwardingRoute, source *pb.LateRest
 
 func (s *routeSearch) fetchSuccessors(accountID string) ([]string, error) {
 	if _, isCached := s.accounts[accountID]; !isCached {
-		message := &pb.AnsweredWrite{ShareForwarding: &pb.ShareForwarding{ListsLateRestrictions: true, OnlyAccountId: accountID}}
-		result, err := s.replayer.callShard(s.region, ids.GetShard(accountID, s.replayer.cluster.ShardCount), message)
+		account, err := s.replayer.fetchClosedAccount(s.region, accountID)
 		if err != nil {
 			return nil, err
 		}
-		s.accounts[accountID] = nil
-		for _, restriction := range result.GetLateRestrictions().GetRestrictions() {
-			s.accounts[accountID] = restriction
-		}
+		s.accounts[accountID] = account
 	}
 	return s.accounts[accountID].GetSuccessorIds(), nil
 }

@@ -41,6 +41,8 @@ type Report struct {
 	Counts map[string]int `json:"counts"`
 	// Problems lists the writes that need the operator's attention, in the order of their lines, and then the unpaid advances.
 	Problems []Problem `json:"problems"`
+	// InferredForwardings are those of this run. They need the operator's attention, but do not prevent the opening.
+	InferredForwardings []InferredForwarding `json:"inferred_forwardings,omitempty"`
 }
 
 // Problem is a write that is not known to be in effect.
@@ -69,8 +71,9 @@ type replayer struct {
 	keepsShare     map[string]bool
 	// lateRestrictions has, by region and in the order of their timestamps, those that the replay has yet to pass.
 	lateRestrictions map[int][]*pb.LateRestriction
-	// counts is Report.Counts.
-	counts map[string]int
+	// counts and inferredForwardings are those of the Report.
+	counts              map[string]int
+	inferredForwardings []InferredForwarding
 }
 
 // Run replays the writes whose IDs the given regions own, in the order of their timestamps. A write may depend on one
@@ -102,13 +105,13 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 	}
 	problems, err := r.replayWrites()
 	if err != nil {
-		return nil, err
+		return nil, r.addInferredForwardings(err)
 	}
 	advances, err := r.listUnpaidAdvances()
 	if err != nil {
-		return nil, err
+		return nil, r.addInferredForwardings(err)
 	}
-	report.Problems = append(report.Problems, problems...)
+	report.Problems, report.InferredForwardings = append(report.Problems, problems...), r.inferredForwardings
 	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Line, b.Line)) })
 	report.Problems = append(report.Problems, advances...)
 	for _, problem := range report.Problems {

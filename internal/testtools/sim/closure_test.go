@@ -10,6 +10,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/operator/replay"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
@@ -313,6 +314,34 @@ func TestReplayPassesNoRestrictionThatItsRegionHadApplied(t *testing.T) {
 			f.loseAndRestore()
 			require.Equal(t, []string{"unfunded us.debit"}, f.replayLines(writes...))
 		})
+	}
+}
+
+// The record lacks the deposit that has funded the debit, so the replay takes its amount from the frozen account.
+func TestReplayListsWhatItForwardsPastAFreeze(t *testing.T) {
+	t.Parallel()
+	for _, losesResponses := range []bool{false, true} {
+		f := startClosedReplayFixture(t)
+		f.confirmWrites(regionEU, lateRestrictions["freeze"])
+		writes := []*replayedWrite{f.confirmWrite(`deposit {account_id: "us.closed" id: "us.deposit" amount: 100}`)}
+		f.confirmWrite(`deposit {account_id: "us.b" id: "us.unrecorded" amount: 70}`)
+		writes = append(writes, f.confirmWrite(`withdraw {account_id: "us.b" id: "us.debit" amount: 70}`))
+		f.loseAndRestore()
+		report := f.replayWithReport(writes, func(batch []*pb.AnsweredWrite) []*pb.ReplayResult {
+			if losesResponses && batch[0].GetShareForwarding().GetLateRestriction() != nil {
+				f.loss.replayBatch(batch)
+			}
+			return f.loss.replayBatch(batch)
+		})
+		require.Empty(t, report.Problems)
+		require.Equal(t, []replay.InferredForwarding{{Region: "us", Account: "us.closed", Successor: "us.b", Amount: 70, DeficitAccount: "us.b"}}, report.InferredForwardings)
+		require.Equal(t, "30", f.readAccount("us.closed").Balance)
+
+		f.openRegion(regionUS)
+		f.confirmWrite(`deposit {account_id: "us.b" id: "us.found" amount: 70}`)
+		f.confirmWrite(`transfer {account_id: "us.b" id: "us.reversal" to: "us.closed" amount: 70}`)
+		f.runFor(time.Second)
+		require.Equal(t, "100", f.readAccount("us.closed").Balance)
 	}
 }
 

@@ -17,6 +17,13 @@ import (
 
 // replayLines runs the command on a record of writes, and returns the outcome and the ID of each listed write.
 func (f replayFixture) replayLines(writes ...*replayedWrite) (problems []string) {
+	for _, problem := range f.replayWithReport(writes, f.loss.replayBatch).Problems {
+		problems = append(problems, problem.Outcome+" "+problem.ID)
+	}
+	return problems
+}
+
+func (f replayFixture) replayWithReport(writes []*replayedWrite, sendBatch func([]*pb.AnsweredWrite) []*pb.ReplayResult) *replay.Report {
 	var record bytes.Buffer
 	for _, write := range writes {
 		line, err := protojson.Marshal(write.getAnsweredWrite())
@@ -27,13 +34,10 @@ func (f replayFixture) replayLines(writes ...*replayedWrite) (problems []string)
 	require.NoError(f.t, err)
 	report, err := replay.Run(f.t.Context(), f.cluster, []int{regionUS}, parsed,
 		func(_ context.Context, _ int, batch []*pb.AnsweredWrite) ([]*pb.ReplayResult, error) {
-			return f.loss.replayBatch(batch), nil
+			return sendBatch(batch), nil
 		})
 	require.NoError(f.t, err)
-	for _, problem := range report.Problems {
-		problems = append(problems, problem.Outcome+" "+problem.ID)
-	}
-	return problems
+	return report
 }
 
 func TestSummarizedVoidAndRefusalWithoutALineAreNotDecidedAnew(t *testing.T) {
