@@ -144,8 +144,8 @@ def check_recovery_commands(history: OperationHistory) -> None:
         for call in history.calls_by_label[label]:
             counts = call["response"].get("counts", {})
             require("replay_is_complete", bool(counts) and set(counts) <= {"applied", "recorded", "skipped", "other_region", "unanswered"}
-                    and call["status"] == int("unanswered" in counts), counts, [problem for problem in call["response"].get("problems", [])
-                                                                                if problem["outcome"] != "unanswered"], call["error"])
+                    and call["status"] == int("unanswered" in counts or "inferred_forwardings" in call["response"]), counts,
+                    [problem for problem in call["response"].get("problems", []) if problem["outcome"] != "unanswered"], call["error"])
             require("replay_applies_once", ("applied" in counts) == (label == "replay"), label, counts)
 
 
