@@ -45,7 +45,23 @@ All runs were on a machine with a load average of 100 to 300.
 continues after its call has timed out, and the last one was decided after 4.3 s. No audits can be equal before that, and the guarantee does not say that they are.
 
 Such a run must now have the balances and the history of everything up to the last answer in every shard within the 5 s, which `watchPostings` checks without a request. Only then does the limit for equal audits count
-from the late transaction. Any other run is checked as before. **Nobody but its author has reviewed this change.**
+from the late transaction. Any other run is checked as before.
+
+A second model has reviewed that. The check is **looser than before for such runs, and as strict as the promise**: a posting that is made after the heal cannot be in all regions before it exists, as under any load, and it gets
+its own 5 s. If an earlier posting or its history is missing at 5 s, the old limit applies and the run fails. Two limits remain: the exception does not ask whether the late transaction has borrowed, and its first 5 s are
+checked in one replica per shard, not through the API. The time for which such a transaction can continue is now [documented](../docs/transactions.md).
+
+## Changes after `a190e8d1`
+
+| Change | Verdict |
+| --- | --- |
+| The two expected failures of a split with a summary now pass, through the lock (`63af4d2a`) | Their assertions are as strict, but they no longer reach a split with a summary, which an overlapping command can still cause. That had lost its known issue. It has one again, and its restore has an expected failure. Its relay has no test. |
+| The simulator's split locks the regions, and a hasty one no longer commits while history is missing | Narrower, like the command, and `verifyHistories` adds a rule. `TestRegionThatLacksInheritedHistorySplitsAgain` keeps the other case. The simulator has its own loop, so no test had run the command's locks, which [had a bug](bugs/interrupted-split-keeps-locks.md). |
+| The replay of a credit after an unapplied restriction is no expected failure any more (`4e8dab06`) | Stricter: both kinds of restriction, exact balances and a second run. |
+| The random replay draws at most four closures of an account, after a seed with six had failed (`8941694e`) | A narrowed workload, but declared: the known issue names five closures, and `TestReplayForwardsUnderTheFirstOfFiveClosures` is its expected failure. The test checks only that every debit is funded and that the sum is right, not each balance. |
+| A shortfall with `local_only` is expected to have `rights_unreachable` (`a1012ec4`) | As strict. The contract has changed, and the checker has a further rule. |
+| The tests of the backlog rule (`f56a73a1`) | They had no client that retries. They are gone with [the rule](input-backlog.md#why-it-was-removed). |
+| The independent check expects `replay` to exit with 1 if it lists a forwarding transfer | It follows the command, and still requires the exact status. Only its author has reviewed this. |
 
 ## Planted bugs
 
