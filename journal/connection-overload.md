@@ -59,7 +59,7 @@ From the second row on, the node was on time again within 2 s of the surge's end
 
 **The target of 70% is missed** for HTTP/2: gRPC keeps about half, and JSON from net/http still collapses while the overload lasts. In a profile with grpc-go, reading and decrypting a request and decoding its header
 took a quarter of the 10 µs that each could have. net/http sends two TLS records and a new path with most requests, which probably costs more. Once the node falls behind on its sockets, it cannot tell a request's age,
-and serves abandoned ones. Not built: closing a connection whose input is seconds behind, which would shed its requests unread. It must spare a stream that is backlogged on purpose. [A later rule](input-backlog.md) measures that backlog instead.
+and serves abandoned ones. Not built: closing a connection whose input is seconds behind, which would shed its requests unread. It must spare a stream that is backlogged on purpose. [A later rule](input-backlog.md) measured that backlog instead, and was removed.
 
 On real machines a rejection also costs the packets of an execution, except that delayed rejections of a connection share one. Only clients that back off can relieve such a node.
 

@@ -1,5 +1,7 @@
 # Requests that wait in the sockets
 
+**The rule below was [removed](#why-it-was-removed).** Its code is in `f56a73a1`, and the figures named "before" are the current ones.
+
 ## Problem
 
 At twice its capacity in HTTP/2 requests, a slow one-core node fell to zero goodput until after the overload ([connection-overload.md](connection-overload.md)).
@@ -52,6 +54,25 @@ third more load than the others. At a fixed 120,000 a second, it served 41, 45, 
 With a minimal gRPC client, at capacities of 69,000 to 87,000, it kept 34, 55 and 81% against 34, 21 and 45%.
 
 Encoding a rejection's header once lowered that step from 5.8 to 3.8% of a JSON profile, and from 11.8 to 8.6% with gRPC.
+
+## Why it was removed
+
+The runs above had clients that do not retry. A model that did not write the rule then ran `escrowdb bench`, which retries a rejected payment after 20 ms, at up to 50,000 a second. Eight clients sent deposits through one
+gateway with `GOMAXPROCS=1`, which `fault slow` froze for 85% of the time. That left it a capacity of about 14,000 a second. One binary had the rule behind a switch. The machine was loaded, and the counts are the gateway's.
+
+| Load | With the rule | Without it |
+| --- | --- | --- |
+| 5,000/s of gRPC, and a pause of 3 s; two runs each | From the second second on, 0 to 4,300 executed and 36,000 to 70,000 rejected per second, until the run's end 8 s later | Back at 5,000/s after 2 and 4 s |
+| 5,000/s of JSON over HTTP/2, and a pause of 3 s | None executed, until the end | 6,600 to 13,100 executed per second, and 792 rejected in all. It was still catching up at the end. |
+| The same with a pause of 10 s | None executed, and 43,000 to 59,000 rejected per second, until the end | 7,800 to 17,300 executed per second, and 878 rejected in all |
+| 5,000/s of gRPC, and six times that for 3 s | At most 1,100 executed per second, until the end | 10,000 to 18,700 |
+| 4,000 closed-loop gRPC callers | 8,900 to 13,200 executed per second, and about a quarter rejected, also before any pause | 11,500 to 20,000, and 93 rejected in all |
+
+So a pause at a third of the capacity became an outage that did not end while the load lasted. A connection's backlog was the time since its socket had last been empty, which also grows while a node catches up. The node then
+rejected all but one request per drained socket. The retries kept the sockets full, so the state sustained itself, and each rejected payment added to them. The clients of the documentation retry too, with a back-off, which was not measured.
+
+Without the rule, a node at twice its capacity loses most of its goodput, but recovers when the overload ends. A higher threshold would only lengthen the pause that starts the outage. Executing a fixed share of the
+late requests was not built: by estimate, a share that drains the retries no longer keeps up with twice the capacity. `TestOneCoreNodeExecutesABurstOnWhichItIsBehind` fails with the rule, which executed about 410 of its 1,500 deposits.
 
 ## What stands in the way
 

@@ -25,10 +25,6 @@ type polledConnection struct {
 	input, output               direction
 	// isDrained means that the last read has emptied the socket, so that the next one can wait without trying. input.mutex guards it.
 	isDrained bool
-	// These are times since processStart. unreadTime is when the poller found the input that has not been drained since, or 0. inputTime is
-	// the result of GetInputTime, and drainTime that of the last read that emptied the socket. poller.mutex guards lastEventTime.
-	unreadTime                          atomic.Int64
-	inputTime, drainTime, lastEventTime time.Duration
 	// isHungUp means that no further event will announce the end of the input.
 	isHungUp, isClosed atomic.Bool
 
@@ -134,12 +130,11 @@ func (d *direction) release() {
 	}
 }
 
-func (c *polledConnection) handleEvent(events uint32, arrivalTime time.Duration) {
+func (c *polledConnection) handleEvent(events uint32) {
 	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 		c.isHungUp.Store(true)
 	}
 	if events&^unix.EPOLLOUT != 0 {
-		c.unreadTime.CompareAndSwap(0, int64(arrivalTime))
 		c.input.wake()
 	}
 	if events&^unix.EPOLLIN != 0 {
@@ -172,7 +167,6 @@ func (c *polledConnection) Read(buffer []byte) (int, error) {
 		}
 		count, errno := c.receiveBytes(buffer)
 		c.isDrained = count < len(buffer)
-		c.updateInputTime()
 		switch {
 		case errno == syscall.EAGAIN:
 		case errno != 0:
@@ -184,18 +178,6 @@ func (c *polledConnection) Read(buffer []byte) (int, error) {
 		}
 	}
 }
-
-func (c *polledConnection) updateInputTime() {
-	now := time.Since(processStart)
-	c.unreadTime.CompareAndSwap(0, int64(now))
-	if c.inputTime = max(time.Duration(c.unreadTime.Load()), c.drainTime); c.isDrained {
-		c.unreadTime.Store(0)
-		c.drainTime = now
-	}
-}
-
-// GetInputTime implements InputTimer.
-func (c *polledConnection) GetInputTime() time.Time { return processStart.Add(c.inputTime) }
 
 // receiveBytes is the read system call, except that small requests stay in the socket until after the next write.
 //

@@ -3,7 +3,6 @@
 package rawio
 
 import (
-	"cmp"
 	"errors"
 	"os"
 	"runtime"
@@ -41,8 +40,6 @@ type turnPoller struct {
 	events      [maxEventsPerTurn]unix.EpollEvent
 	// eventCount counts the events since the start of the current loadPeriod.
 	eventCount int
-	// backlogTime is 0 unless the last turn has left events in the set. Then none of those is older, as a time since processStart.
-	backlogTime time.Duration
 	// nextTurn ends the poller's sleep.
 	nextTurn *time.Timer
 }
@@ -135,17 +132,10 @@ func (p *turnPoller) deliverEvents() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	count := pollEvents(p.sockets, p.events[:])
-	now := time.Since(processStart)
-	p.backlogTime = cmp.Or(p.backlogTime, now)
 	for _, event := range p.events[:count] {
 		if connection := p.connections[event.Fd]; connection != nil {
-			// The set returns events in order of arrival, and this one has arrived after its connection's previous one was returned.
-			p.backlogTime, connection.lastEventTime = max(p.backlogTime, connection.lastEventTime), now
-			connection.handleEvent(event.Events, p.backlogTime)
+			connection.handleEvent(event.Events)
 		}
-	}
-	if count < maxEventsPerTurn {
-		p.backlogTime = 0
 	}
 	p.eventCount += count
 	return count

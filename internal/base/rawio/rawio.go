@@ -16,7 +16,6 @@ import (
 	"runtime"
 	"slices"
 	"syscall"
-	"time"
 )
 
 // IsEnabled reports whether GOMAXPROCS is 1 on a supported system, and ESCROWDB_RAW_IO is not 0.
@@ -26,12 +25,6 @@ func IsEnabled() bool {
 
 // ControlFunc is syscall.RawConn.Control.
 type ControlFunc func(use func(descriptor uintptr)) error
-
-// InputTimer is a connection that is polled in turns.
-type InputTimer interface {
-	// GetInputTime returns since when the socket had had unread input at the last Read. Only the caller of Read may call it.
-	GetInputTime() time.Time
-}
 
 // AdoptClientConnection returns tcp, or if IsEnabled, a replacement that uses raw system calls and is polled in turns. It takes
 // ownership of tcp, also after an error.

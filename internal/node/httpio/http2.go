@@ -9,13 +9,10 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-
-	"woodhaven.example/escrowdb/internal/base/rawio"
 )
 
 // The initial values of RFC 9113.
@@ -39,9 +36,6 @@ type http2Connection struct {
 	framer  *http2.Framer
 	decoder *hpack.Decoder
 	block   headerBlock
-	// inputTime is that of the rawio.InputTimer at the last request, and isBacklogged means that the one before had the same.
-	inputTime    time.Time
-	isBacklogged bool
 
 	// connection.mutex guards the other fields.
 	// streams holds the requests that can still send or receive a frame.
@@ -237,10 +231,6 @@ func (h *http2Connection) receiveHeaders(frame *http2.HeadersFrame) error {
 	if h.block.size > MaxHeaderSize {
 		_ = request.Send(&Response{Status: http.StatusRequestHeaderFieldsTooLarge, IsLast: true})
 		return nil
-	}
-	if timer, isTimed := h.socket.Conn.(rawio.InputTimer); isTimed {
-		inputTime := timer.GetInputTime()
-		h.inputTime, h.isBacklogged = inputTime, inputTime.Equal(h.inputTime)
 	}
 	call := h.endpoint.Handler(request)
 	if call == nil {

@@ -148,15 +148,6 @@ func (r *Request) GetReceiveTime() time.Time {
 	return time.Now().Add(-delay)
 }
 
-// GetBacklogDuration returns for how long the node has been behind on the input of an HTTP/2 connection that is polled in turns. It returns 0
-// for the first request of that input, so that each connection has one without a backlog. It is as restricted as GetHeader.
-func (r *Request) GetBacklogDuration() time.Duration {
-	if h := r.connection.http2; h != nil && h.isBacklogged {
-		return time.Since(h.inputTime)
-	}
-	return 0
-}
-
 // Schedule runs task soon, on the goroutine that writes to the request's connection. It is cheap.
 func (r *Request) Schedule(task Task) { r.connection.responder.addTask(task) }
 

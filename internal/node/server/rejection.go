@@ -57,22 +57,17 @@ func (r *rejectionSchedule) releaseRejections(endTime time.Duration) {
 	delete(r.due, endTime)
 }
 
-// rejectOnArrival reports whether it has taken a request that would get no slot, or no CPU time. It precedes even the authentication: in an
-// overload, what such requests cost is lost to the others (journal/connection-overload.md).
+// rejectOnArrival reports whether it has taken a request that would get no slot. It precedes even the authentication: in an overload, what
+// such requests cost is lost to the others (journal/connection-overload.md).
 func (s *service) rejectOnArrival(request *httpio.Request, method *method, isGRPC bool) bool {
-	if method == nil || method.inline == nil {
-		return false
-	}
-	backlog := request.GetBacklogDuration()
-	isBehind := s.backlog.observeRequest(backlog, s.getUptime)
-	if !isBehind && !s.queue.isFull(0) {
+	if method == nil || method.inline == nil || !s.queue.isFull(0) {
 		return false
 	}
 	timeout := peekTimeout(request)
-	if !isBehind && (!s.queue.isFull(getMaxWait(timeout)) || method.inline.isWrite && s.queue.hasWriteReserve()) {
+	if !s.queue.isFull(getMaxWait(timeout)) || method.inline.isWrite && s.queue.hasWriteReserve() {
 		return false
 	}
-	rejection := &arrivalRejection{s, request, method.inline.operation, isGRPC, time.Now().Add(-backlog)}
+	rejection := &arrivalRejection{s, request, method.inline.operation, isGRPC, time.Now()}
 	s.scheduleRejection(request, rejection, rejection.startTime, timeout)
 	return true
 }

@@ -39,7 +39,6 @@ type service struct {
 	queue                 callQueue
 	delayedRejectionCount atomic.Int64
 	rejections            rejectionSchedule
-	backlog               backlogMonitor
 	lastLimitError        atomic.Pointer[limitError]
 	slowRequests          slowRequestLog
 }
