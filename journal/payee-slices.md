@@ -131,7 +131,22 @@ This is the program's peak resident size in MiB, from one run each on a loaded m
 **Not built:** 60% instead of 70% for the table and the accounts would need eight slices with 42 or 48 shards, which [overload the followers](#measurements). A collector percentage that follows the heap could replace the ballast, but it
 changes the pacing of the gateways' small heaps, and needs a run at full size. The rewrite of the stored table copies 256 KiB at a time, and a change of slices allocates nothing.
 
-**What remains:** the budget does not see a heal's net changes or a snapshot. They have the tenth between the 70% and the collector's limit, and beyond that the collector runs continuously while they use the last fifth.
+**What remains:** the budget does not see a heal's net changes or a snapshot. They have the tenth between the 70% and the collector's limit, and beyond that they use the last fifth.
+
+### A live heap above the limit
+
+A review found that a fixed limit makes the collector run continuously once the live heap is within 3% of it, ballast included, since the runtime keeps that margin. On a machine of 4 GiB that starts at about 75% of the memory, which the budget of 70% and 300 MiB of other heap exceed.
+So the limit now rises to 105% of the memory that no collection can free, which leaves 2% for garbage. Below that point nothing changes. The cost is up to 2% more memory on a node that is nearly out of it.
+
+Builds with a limit of 30 MiB ran `retail` with 200,000 accounts at 2,000 payments/s for 8 s, three times each, alternating. One shard's four processes and `bench` shared two cores of a loaded machine, with `GOMAXPROCS=1`. It was not run at full size.
+
+| Limit | CPU per payment, µs | Median latency, ms | Largest resident size at the end, MiB |
+| --- | --- | --- | --- |
+| Not reached | 232, 189, 185 | 4.8, 5.3, 4.7 | 209 to 215 |
+| Fixed | 716, 719, 730 | 20.9, 15.8, 16.1 | 105 to 106 |
+| Rising with the live heap | 221, 250, 216 | 5.0, 4.9, 4.3 | 118 to 120 |
+
+A first test counted the collections during a burst of allocations, and passed without the fix too. `TestHeapAboveTheMemoryLimitHasRoomForGarbage` reads the heap goal instead.
 
 ## The rules in full
 

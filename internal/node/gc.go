@@ -28,6 +28,9 @@ const (
 	// The collector keeps the runtime's resident memory below cgroupLimitPercent of a cgroup's limit, at which the kernel would kill the node.
 	// It also keeps it below machineLimitPercent of the machine's memory, whose rest the kernel and the page cache need.
 	cgroupLimitPercent, machineLimitPercent = 90, 80
+	// The runtime keeps its heap goal 3% below the memory limit, and collects continuously, with half of the CPU, if that leaves no room for
+	// garbage. So the limit is at least minLimitPercent of the memory that no collection can free (journal/payee-slices.md).
+	minLimitPercent = 105
 )
 
 // configureGC sets the collector's pacing until ctx ends, unless GOGC is set. The caller keeps the returned ballast
@@ -38,11 +41,38 @@ func configureGC(ctx context.Context) (ballast [][]byte) {
 	}
 	if os.Getenv("GOMEMLIMIT") == "" { // A ballast would count against the limit.
 		ballast = reserveHeap()
-		debug.SetMemoryLimit(ballastSize + readResidentLimit(procMountPoint, cgroupMountPoint))
+		startMemoryLimit(ctx, ballastSize+readResidentLimit(procMountPoint, cgroupMountPoint))
 	}
 	debug.SetGCPercent(minGCPercent)
 	go adjustGCPercent(ctx)
 	return ballast
+}
+
+// startMemoryLimit sets the runtime's memory limit. Until ctx ends, it raises it above limit for as long as the live heap requires that.
+func startMemoryLimit(ctx context.Context, limit int64) {
+	debug.SetMemoryLimit(limit)
+	current := limit
+	go timing.RunPeriodically(ctx, gcAdjustInterval, func() {
+		// SetMemoryLimit stops the world.
+		if next := max(limit, readLiveMemorySize()/100*minLimitPercent); next != current {
+			current = next
+			debug.SetMemoryLimit(next)
+		}
+	})
+}
+
+// readLiveMemorySize returns the bytes of the runtime's memory without garbage and free pages.
+func readLiveMemorySize() int64 {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	size := samples[0].Value.Uint64() + samples[1].Value.Uint64()
+	for _, sample := range samples[2:] {
+		size -= sample.Value.Uint64()
+	}
+	return int64(size)
 }
 
 // readResidentLimit returns the number of bytes that the runtime may keep resident.

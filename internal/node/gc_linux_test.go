@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -48,4 +49,23 @@ func TestCollectorHasAMemoryLimitWithOrWithoutACgroup(t *testing.T) {
 	memorySize := readMemorySize(procMountPoint, cgroupMountPoint)
 	configureGC(t.Context())
 	require.Less(t, debug.SetMemoryLimit(-1)-ballastSize, int64(memorySize))
+}
+
+func TestHeapAboveTheMemoryLimitHasRoomForGarbage(t *testing.T) {
+	if runInNewProcess(t) {
+		return
+	}
+	const limit = 256 << 20
+	live := make([]byte, 2*limit)
+	runtime.GC()
+	startMemoryLimit(t.Context(), limit)
+	require.Eventually(t, func() bool { return debug.SetMemoryLimit(-1) > limit }, time.Minute, time.Millisecond)
+
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	require.InDelta(t, 1.02, float64(statistics.NextGC)/float64(len(live)), 0.01, "the heap goal relative to the live heap")
+
+	runtime.KeepAlive(live)
+	runtime.GC()
+	require.Eventually(t, func() bool { return debug.SetMemoryLimit(-1) == limit }, time.Minute, time.Millisecond, "the limit must return with the live heap")
 }
