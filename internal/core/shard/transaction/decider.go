@@ -176,6 +176,20 @@ func (a *attempt) hasUnreachableRights() bool {
 	return slices.ContainsFunc(a.payers, func(p payer) bool { return p.rightsUnreachable })
 }
 
+// dependsOnUnreachableRights reports whether such rights of another payer may have raised a remainder that p pays, also through further payers.
+func (a *attempt) dependsOnUnreachableRights(p *payer) bool {
+	var affectedIDs []string
+	paysAffectedRemainder := func(accountID string) bool {
+		return legs.FindDependency(a.Transaction.Legs, accountID, func(otherID string) bool { return slices.Contains(affectedIDs, otherID) }) >= 0
+	}
+	for _, other := range a.payers {
+		if other.rightsUnreachable || paysAffectedRemainder(other.accountID) {
+			affectedIDs = append(affectedIDs, other.accountID)
+		}
+	}
+	return paysAffectedRemainder(p.accountID)
+}
+
 // computeDemand returns what p must reserve, unless that depends, directly or through other payers, on one without a reservation.
 func (a *attempt) computeDemand(p *payer) (demand legs.Demand, isKnown bool) {
 	list := a.Transaction.Legs
@@ -259,8 +273,8 @@ func (d *Decider) receiveReservation(a *attempt, p *payer, response *wire.Respon
 			limit = *stored
 		}
 		refusal := response.Reason
-		if refusal == pb.Reason_insufficient_funds && a.hasUnreachableRights() {
-			refusal = pb.Reason_rights_unavailable // Those rights may have raised a remainder that p pays.
+		if refusal == pb.Reason_insufficient_funds && a.dependsOnUnreachableRights(p) {
+			refusal = pb.Reason_rights_unavailable
 		}
 		d.refuseAttempt(a, refusal, legs.FindUncoveredLeg(a.Transaction.Legs, p.accountID, limit))
 		return

@@ -98,6 +98,19 @@ func TestDeciderRefusesTheRemainderOfUnreachableRightsAsUnavailable(t *testing.T
 	}
 }
 
+func TestUnreachableRightsChangeOnlyTheRefusalsOfDependentPayers(t *testing.T) {
+	for payerID, expected := range map[string]pb.Reason{"us.c": pb.Reason_rights_unavailable, "us.d": pb.Reason_insufficient_funds} {
+		f := startDeciderWithLegs(t, []*pb.LegOutcome{
+			{From: "us.a", To: "us.x", RequestedAmount: 10, UpTo: true}, {From: "us.b", To: "us.x", RemainderOf: new(uint32(0)), UpTo: true},
+			{From: "us.c", To: "us.x", RemainderOf: new(uint32(1))}, {From: "us.d", To: "us.x", RequestedAmount: 1},
+		})
+		f.callbacks["us.a"](&wire.Response{Reservation: &wire.ReservationOutcome{Amount: 4, RightsUnreachable: true}})
+		f.grantReservation("us.b", 2, 0)
+		f.callbacks[payerID](&wire.Response{Reason: pb.Reason_insufficient_funds})
+		require.Equal(t, expected, f.refusal, "payer %s", payerID)
+	}
+}
+
 func TestDeciderRecomputesARemainderAfterAYield(t *testing.T) {
 	f := startDecider(t)
 	f.grantReservation("us.a", 10, 0)
