@@ -770,7 +770,7 @@ capture or change of rights regions, so only the product's tests replay those.
 
 ## The check of cluster version 6
 
-A model that wrote none of the product took the rules from the documents, and ran them from `a190e8d1` on. It then fixed what it found, so nobody independent has reviewed those three fixes.
+A model that wrote none of the product took the rules from the documents, and ran them from `a190e8d1` on. It then fixed what it found, and [another model reviewed](#second-review) those three fixes.
 **No run lost a write or had a wrong balance. Three answers were wrong.** Gateways, session reads, splits and region changes have [their own check](independent-check-topology.md).
 
 ### Promises and rules
@@ -845,7 +845,7 @@ and reports it now. Four rules that only `faults` or `backfill` exercises report
 
 ### Changed rules and limits
 
-Nobody else has reviewed these. The first four make an earlier check accept more.
+The first four make an earlier check accept more, and have had a [second review](#second-review).
 
 | Change | Reason |
 | --- | --- |
@@ -861,3 +861,21 @@ Nobody else has reviewed these. The first four make an earlier check accept more
 - The new operations over gRPC, `Execute` and the client libraries, on five regions, on several machines, and at thousands of writes per second.
 - Which copy is the duplicate if one was summarized, where only their number is checked. Reads of a lost region from 2 s before its isolation until its opening, apart from atomicity.
 - The partition of ten minutes was not repeated.
+
+### Second review
+
+A model that wrote none of the product or of the checks reviewed these changes. Nobody else has reviewed what it changed.
+
+| Change | Verdict |
+| --- | --- |
+| `a1012ec4`: every shortfall with `local_only` is marked | Right. A cluster of one region sets the flag too, as documented. |
+| `33fae5f3`: a remainder after a heal | [Too wide](bugs/remainder-refused-after-heal.md): it also changed the reason of an independent payer. Fixed. |
+| `b0f5a3c8`: duplicates of a summarized transaction | Right in 16 simulated cases: lost or summarized, with or without a copy, with parts of 0, and replayed twice |
+| `9592e4d3`, `9f78dd9c`: the collector's limit and the payee table's budget | [A live heap near the limit tripled the CPU time](payee-slices.md#a-live-heap-above-the-limit). Fixed. Nodes that share a machine each assume all of it, as before, which is now documented. |
+| `closed_until_opened` | Too wide: it excused another region's answer from the loss on. It now does so only from the start of the replay. |
+| `date_not_behind` | Accepted. The promise lasts until a majority is reached, and the only documented bound on a reconnection is the 5 s of convergence. |
+| `equal_audits` | Too weak: nothing compared the audits during the backfill any more, although only the history may differ. The new `equal_balance_audits` compares the totals, the account count and the balances' digest at the earlier point. |
+| The replay's timeout of 600 s | Accepted, and no regression. In concurrent runs of `disasters` on a loaded machine, this release replayed a record of 71,397 lines in 346 s. `74d0812` was ended after about 7 minutes, at 17,791 replays of 71,258 lines; this release needed about 18,400. |
+
+One run of `backfill` then had one `past_time_is_readable`, an error of the rule. A list at a time inside a summarized period got the documented `FAILED_PRECONDITION` on its third page, the first of that shard,
+and the rule excused only a first page. It now applies the first page's time to every page. That record then has no violation.

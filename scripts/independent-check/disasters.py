@@ -61,7 +61,8 @@ def lose_and_restore_region(deployment: Deployment, region: str) -> None:
     writes_path = deployment.directory / "writes.jsonl"
     deployment.run_recorder("export", writes_path)
     # The replay reads the archive once for each write that has survived, at under 100 per second on busy cores.
-    counts = json.loads(deployment.run_command("replay", "--json", writes_path, check=False, timeout_seconds=600))["counts"]
+    with deployment.log_fault("replay", region):
+        counts = json.loads(deployment.run_command("replay", "--json", writes_path, check=False, timeout_seconds=600))["counts"]
     print("replay:", counts, flush=True)
     if "applied" not in counts or set(counts) - {"applied", "recorded", "skipped", "other_region", "unanswered"}:
         raise AssertionError(f"the replay reported {counts}, expected applied writes, and no problem except unanswered ones")

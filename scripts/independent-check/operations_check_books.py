@@ -73,13 +73,16 @@ def check_listing(history: OperationHistory, pages: list[Json]) -> None:
 
 
 def check_past_balances(history: OperationHistory) -> None:
-    for call in history.calls_by_label["listing"] + history.calls_by_label["past_balance"]:
-        is_excused = (overlaps(call, history.restores, call["region"]) if "page_token" in call["path"]
-                      else any(map(history.may_be_inside_summary, re.findall(r"time=([^&]+)", call["path"]))))
-        require("past_time_is_readable", call["status"] != 400 or is_excused, call)
     listings = defaultdict(list)
     for call in history.select_calls("listing"):
         listings[call["listing"]].append(call)
+    for call in history.calls_by_label["listing"] + history.calls_by_label["past_balance"]:
+        # Each shard has its own summarized periods, so a later page can be the first one to fail.
+        is_later_page = "page_token" in call["path"]
+        first_call = listings[call["listing"]][0] if is_later_page else call
+        is_excused = (is_later_page and overlaps(call, history.restores, call["region"])
+                      or any(map(history.may_be_inside_summary, re.findall(r"time=([^&]+)", first_call["path"]))))
+        require("past_time_is_readable", call["status"] != 400 or is_excused, call)
     for pages in listings.values():
         check_listing(history, pages)
     for call in history.select_calls("past_balance"):

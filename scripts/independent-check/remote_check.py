@@ -173,10 +173,12 @@ def check_availability(history: History) -> None:
     for start, end, region in history.find_certain_intervals("destroy", "open"):
         # A write that began before the region's isolation may have survived, and then has its answer.
         loss_time = next((partition.start for partition in history.find_certain_intervals("isolate", "heal") if partition.start < start < partition.end), start)
+        replay_times = [call["start"] for call in history.calls_by_label["replay"]] + [fault.start for fault in history.faults if fault.action == "replay"]
+        replay_time = min((time for time in replay_times if start < time), default=end)
         for call in history.calls_by_label["write"]:
             write_id = call["body"]["id"]
             # Another region answers the retry of a write that the replay has brought back.
-            is_replayed = call["region"] != region and write_id in history.writes and history.writes[write_id]["end"] < call["start"]
+            is_replayed = call["region"] != region and replay_time < call["end"] and write_id in history.writes and history.writes[write_id]["end"] < call["start"]
             if write_id.startswith(region + ".") and not is_replayed and start < call["start"] and call["end"] < end and loss_time < history.attempts[write_id][0]["start"]:
                 require("closed_until_opened", call["status"] in RETRYABLE_STATUSES, call)
     # Another region must be able to read its store.
@@ -338,6 +340,10 @@ def check_phase(history: History, phase: str) -> None:
     postings = collect_postings(confirmed)
     audits = [call["response"] for call in history.select_calls("audit", phase=phase)]
     require("equal_audits", len(reads) == len(history.regions) and audits == audits[:1] * len(reads), phase, audits)
+    # Only the history, and so the payment count and the second half of the digest, may differ during a backfill.
+    early_audits = [call["response"] for call in history.select_calls("audit") if call.get("balances_phase") == phase]
+    summaries = [(audit["totals"], audit["account_count"], audit["digest"][:len(audit["digest"]) // 2]) for audit in early_audits + audits[:1]]
+    require("equal_balance_audits", len(early_audits) == len(reads) and summaries == summaries[:1] * len(summaries), phase, summaries)
     for read in reads:
         for account in read["response"]["accounts"]:
             expected = sum(amount for _, amount in postings[account["id"]])

@@ -101,6 +101,7 @@ def list_mutations(history: History) -> list[Mutation]:
         Mutation("state_unchanged", [call for call in phase_reads if call["phase"] == phase_reads[0]["phase"]], "response.accounts.0.reference", "lost"),
         Mutation("monotonic_read token_read", merchant_read, "response.balance", "7"),
         Mutation("conservation equal_audits", find_read("audit", condition=lambda call: "phase" in call), "response.totals.0.balance_sum", add_number(1)),
+        Mutation("equal_balance_audits", find_read("audit", condition=lambda call: "balances_phase" in call), "response.digest", lambda digest: "x" + digest[1:]),
         Mutation("no_overdraft", [call for call in history.calls_by_label["write"] if call["status"] == 402][-1:], "", confirm_call),
         Mutation("no_false_refusal", find_write("-relay/withdrawals"), "", refuse_with("insufficient_funds")),
         Mutation("valid_reason", find_write("-relay/withdrawals"), "", refuse_with("account_not_found")),

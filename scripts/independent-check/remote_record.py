@@ -55,6 +55,7 @@ def record_state(session: Session, region: str, calls: list[Json], phase: str, r
                if call["label"] == "live_feed" and call["region"] == region and call["status"] == 200}
     end_time = format_past_time(3)
     session.retry_request(region, "accounts:batchGet", {"ids": accounts}, label="balances", phase=phase)
+    session.retry_request(region, "audit", label="audit", balances_phase=phase)
     with ThreadPoolExecutor(16) as pool:
         futures = [pool.submit(read_feed, session, region, "", label="feed", phase=phase)]
         futures += [pool.submit(read_feed, session, region, cursor, label="live_feed", consumer=consumer, phase=phase) for consumer, cursor in cursors.items()]
