@@ -210,3 +210,25 @@ func TestWriteOmitsATokenOfFormat1ThatSpansARestore(t *testing.T) {
 	_, err := ledger.Deposit(t.Context(), "us.a", 1)
 	require.NoError(t, err)
 }
+
+func TestWriteOmitsATokenThatSpansARestoreOnlyAfterItsSubmission(t *testing.T) {
+	var opened atomic.Pointer[client.Client]
+	var attemptCount atomic.Int64
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, o *operation) *result {
+		if sent, _ := token.Parse(b.GetConsistencyToken()); len(sent.Vectors) > 1 {
+			return clienttest.NewErrorResult(codes.InvalidArgument, "invalid consistency_token")
+		}
+		if attemptCount.Add(1) == 1 {
+			if err := opened.Load().MergeConsistencyToken(token.Vector{testTimestamp + token.MinRestoreShift}.String()); err != nil {
+				t.Error(err)
+			}
+			return clienttest.NewErrorResult(codes.Unavailable, "no leader")
+		}
+		return clienttest.Confirm(b, o)
+	}})
+	opened.Store(ledger)
+	require.NoError(t, ledger.MergeConsistencyToken(token.Vector{testTimestamp}.String()))
+	_, err := ledger.Deposit(t.Context(), "us.a", 1)
+	require.NoError(t, err)
+	require.Greater(t, attemptCount.Load(), int64(1))
+}

@@ -153,12 +153,16 @@ func (n *node) sendAttempts(stream grpc.ClientStream, attempts []attempt) error 
 	}
 	for len(attempts) > 0 {
 		count, bodySize := countBatch(attempts)
+		text, coveredCount := n.client.resolveBatchToken(attempts[:count])
+		if coveredCount < count {
+			count, bodySize = countBatch(attempts[:coveredCount])
+		}
 		// A message has one timeout. The client itself enforces the earlier deadlines.
 		latest := slices.MaxFunc(attempts[:count], func(a, b attempt) int {
 			return a.operation.call.deadline.Compare(b.operation.call.deadline)
 		}).operation.call
 		timeout := min(time.Until(latest.deadline), n.client.options.AttemptTimeout, timing.MaxRequestTimeout)
-		if err := stream.SendMsg(encodeBatch(attempts[:count], bodySize, n.client.resolveToken(attempts[0].operation.getToken()), timeout)); err != nil {
+		if err := stream.SendMsg(encodeBatch(attempts[:count], bodySize, text, timeout)); err != nil {
 			return err
 		}
 		attempts = attempts[count:]

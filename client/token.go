@@ -72,6 +72,29 @@ func (c *Client) resolveToken(choice tokenChoice) string {
 	return c.token.formatSummary()
 }
 
+// resolveBatchToken returns the token for the first count of attempts, which all have the same tokenChoice.
+//
+// A node of the previous release rejects a whole batch for several vectors, so writes, which need no token, then go without reads
+// and without the token. That is decided at the time of sending, since a response can add a vector after a write's submission.
+func (c *Client) resolveBatchToken(attempts []attempt) (text string, count int) {
+	first := attempts[0].operation
+	text = c.resolveToken(first.getToken())
+	if first.getToken().isFixed || token.HasPosition(text) {
+		return text, len(attempts)
+	}
+	if parsed, err := token.Parse(text); err != nil || len(parsed.Vectors) <= 1 {
+		return text, len(attempts)
+	}
+	isWrite := first.writeID != ""
+	for count < len(attempts) && (attempts[count].operation.writeID != "") == isWrite {
+		count++
+	}
+	if isWrite {
+		return "", count
+	}
+	return text, count
+}
+
 // assignToken sets the tokens of pending, which is the state of request.
 //
 // A write sends no fixed token, since the client merges that into its result. A read carries its own in its body, so that it shares a
@@ -86,9 +109,7 @@ func (c *Client) assignToken(pending *operation, request *pb.Operation) error {
 	}
 	pending.batchToken = tokenChoice{isFixed: pending.token.isFixed}
 	switch {
-	case pending.writeID != "":
-		// A node of the previous release rejects a whole batch for such a token, which a write does not need.
-		pending.batchToken.isFixed = pending.token.isFixed || c.token.hasOnlySeveralVectors()
+	case pending.writeID != "": // Only resolveBatchToken omits the token of a write.
 	case !pending.token.isFixed && request.GetGetAccount().GetConsistency() == pb.Consistency_session:
 		if text := c.token.formatForAccount(pending.accountID); text == "" || token.HasPosition(text) {
 			pending.batchToken.isFixed, pending.appendedToken = true, text

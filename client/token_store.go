@@ -93,13 +93,6 @@ func (s *tokenStore) replaceRejected(rejected, replacement token.Token) {
 	s.addElements(replacement)
 }
 
-// hasOnlySeveralVectors reports whether the client has seen a restore, and no token of cluster version 6.
-func (s *tokenStore) hasOnlySeveralVectors() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.summary.Vectors) > 1 && len(s.summary.Positions) == 0
-}
-
 // formatSummary returns the token for a linearizable read, which needs no shards.
 func (s *tokenStore) formatSummary() string {
 	s.mutex.Lock()

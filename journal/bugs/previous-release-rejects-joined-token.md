@@ -9,4 +9,6 @@
 - **Open, with over 14 regions.** A vector has no room for the mark, so a write with a lost token still returns two elements. The previous release returned a marked component, which its SDK decodes from the text of an error.
 - **Open, with this release's SDK.** It keeps the two sides of a restore apart, and a node of `74d0812` rejects its reads. It also learns no replacement from such a node, which sends no error details. So it is deployed
   after the nodes, and rolled back before them.
+- **A third defect.** This SDK omits such a token from a write, but decided that at the submission and formatted the token at the sending. A response in between added the second vector, and the write failed with `ErrInvalid`.
+  `TestUpgradeFromPreviousRelease` showed it in one of three runs on a busy machine. Both now happen at the sending; see `TestWriteOmitsATokenThatSpansARestoreOnlyAfterItsSubmission`.
 - **Tests.** `TestReplacementRaisesThePendingLossMark`, and `TestWriteBelowVersion6ReturnsOneElement`, which is expected to fail for 15 and 16 regions.
