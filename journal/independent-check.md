@@ -879,3 +879,16 @@ A model that wrote none of the product or of the checks reviewed these changes. 
 
 One run of `backfill` then had one `past_time_is_readable`, an error of the rule. A list at a time inside a summarized period got the documented `FAILED_PRECONDITION` on its third page, the first of that shard,
 and the rule excused only a first page. It now applies the first page's time to every page. That record then has no violation.
+
+**`disasters` failed** with the reviewed changes, after 1,010 s and 95,293 confirmed writes. No write was lost. After the heal of a region that had restarted in its partition, the regions converged in 5.1 to 5.4 s instead of 5,
+which gave three `convergence` and two `read_bounds`. The first connection returned after 1.4 s, and the others in bursts until 5.4 s. The net changes were applied within 0.1 s of the last connection that they needed.
+
+The probable cause is the check's proxy, one Python thread that accepts every attempt of a partition and shares five cores of a loaded machine with 16 nodes. That is not proven, since its lag in that run was not recorded.
+Shorter runs of the same partition and restart gave this, once each. The check is unchanged.
+
+| Cluster | Longest lag of the proxy's event loop, s | Until 90% of the connections had returned; until all, s |
+| --- | --- | --- |
+| Idle; the same with `74d0812` | 0.01; 0.03 | 0.22, 0.32; 0.23, 0.29 |
+| Under load; the same with `74d0812` | 0.13; 0.17 | 0.45, 0.69; 0.30, 0.34 |
+| Under load, with a proxy that closes a cut-off connection at once | 0.06 | 0.59, 2.95 |
+| Under load with an archive; the same with that proxy | 0.39; 0.48 | 1.20, 4.97; 1.20, 2.77 |

@@ -155,7 +155,7 @@ class History:
         widened = self.widen_to_partition(outage)
         # The first confirmation that needed another region shows that the region has reconnected after the heal.
         reconnection_times = [min([end + CONVERGENCE_SECONDS, *(write["end"] for write in self.confirmed if write["owner"] == write["region"] == target
-                                                                and write["start"] > end and write["response"]["cross_region"] and write["kind"] == "transfers")])
+                                                                and write["start"] > end and write["response"].get("cross_region") and write["kind"] == "transfers")])
                               for start, end, target in self.partitions if target == outage.target and start < outage.start < end]
         return max([widened.end, *reconnection_times])
 
