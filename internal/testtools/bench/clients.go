@@ -135,9 +135,15 @@ func (r *run) startFleet(ctx context.Context) error {
 	if r.ColdStart {
 		return nil
 	}
-	for region, name := range r.regions {
-		if err := r.connectClients(r.fleet[region]); err != nil {
-			return fmt.Errorf("no client has connected to region %s: %w", name, cmp.Or(ctx.Err(), err))
+	// The single clients in other regions go first, since the handshakes of those regions' own generators would make them time out.
+	for _, isSingle := range []bool{true, false} {
+		for region, name := range r.regions {
+			if (len(r.fleet[region]) == 1) != isSingle {
+				continue
+			}
+			if err := r.connectClients(r.fleet[region]); err != nil {
+				return fmt.Errorf("no client has connected to region %s: %w", name, cmp.Or(ctx.Err(), err))
+			}
 		}
 	}
 	return nil

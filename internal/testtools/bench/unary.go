@@ -127,6 +127,8 @@ func (r *run) newUnaryClient(region string, clientIndex int) (*unaryClient, erro
 }
 
 func (c *unaryClient) openConnections(probe *pb.Operation) (err error) {
+	// A request waits only briefly for a connection, and the nodes admit a fleet's first handshakes more slowly.
+	c.fillPools(c.nodes)
 	results := make(chan *pb.Result, len(c.nodes)*c.warmPoolSize)
 	for _, node := range slices.Repeat(c.nodes, c.warmPoolSize) {
 		node.connection.startOperation(probe, "", func(result *pb.Result) { results <- result })
@@ -139,12 +141,16 @@ func (c *unaryClient) openConnections(probe *pb.Operation) (err error) {
 	if len(c.follower.gateways) > 0 {
 		c.follower.refreshRoutes(c.chooseNode())
 	}
-	for _, node := range slices.Concat(c.nodes, c.follower.getRoutes()) {
+	c.fillPools(c.follower.getRoutes())
+	return err
+}
+
+func (c *unaryClient) fillPools(nodes []*unaryNode) {
+	for _, node := range nodes {
 		if node != nil && node.pool != nil {
 			node.pool.fillPool(c.warmPoolSize)
 		}
 	}
-	return err
 }
 
 func (c *unaryClient) closeConnections() {
