@@ -9,6 +9,7 @@ A model that wrote none of the fixes ran the 129 scripts of the bug reports, six
 | `74d0812`, unchanged scripts | 115 | 4 | 7 bugs that are fixed since, 2 that depend on the load, and 1 unexplained harness error (`full-store-destroys-restore-points`) |
 | `a190e8d1`, unchanged scripts | 109 | 4 | 11 need the new `open`, 3 an unsupported mix of releases, 1 a new option, and 1 depends on the load |
 | `56ce0f66`, with the copies below and one new script | 125 | 4 | 1 depends on the load |
+| `00864e9c`, the release candidate, with the same 130 scripts, ten at a time on ten cores | 126 | 4 | None |
 
 Both releases show these, which are in [the known issues](../docs/known-issues.md): `balance-read-needs-store`, `k03-rolled-back-region-spends-twice`, `quarantine-leaves-no-room` and
 `third-host-disk-loss-stops-restart`.

@@ -85,6 +85,18 @@ These rules were changed after a violation:
 - `running_node_answers` excuses a node during its `cluster add`, since a dev cluster lists it as it starts the process. That `gateways` record then has no violation.
 - Random faults now end after 25 s, so that the whole check has a bounded time. `MAX_FAULT_PERIOD_SECONDS` lengthens that.
 
+## The release candidate, `00864e9c`
+
+`topology.sh` ran once with seed 5, on five cores of a machine with load averages of 180 to 250, and passed in 550 s.
+
+| Scenario | Confirmed | Violations | Rules that reported their mutations |
+| --- | --- | --- | --- |
+| `regions` | 56,218 | None | 4 of 4 |
+| `split` | 38,782 | None | 20 of 20 |
+| `gateways` | 43,138 | None | 24 of 24 |
+
+The slowest deposit took 0.26 s during a split without faults, and 0.08 s during a hub's outage.
+
 ## Findings
 
 | Finding | State |

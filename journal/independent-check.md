@@ -892,3 +892,26 @@ Shorter runs of the same partition and restart gave this, once each. The check i
 | Under load; the same with `74d0812` | 0.13; 0.17 | 0.45, 0.69; 0.30, 0.34 |
 | Under load, with a proxy that closes a cut-off connection at once | 0.06 | 0.59, 2.95 |
 | Under load with an archive; the same with that proxy | 0.39; 0.48 | 1.20, 4.97; 1.20, 2.77 |
+
+### The release candidate, `00864e9c`
+
+Each job ran once, with seed 1, on four or five cores. Six such jobs filled a machine of 32 cores, at load averages of 180 to 250. **No write was lost, and the final balances were right. Four jobs failed on limits of time.**
+
+| Job | Result |
+| --- | --- |
+| `operations-replay`, `operations-no-replay`, `operations-total-loss` | Passed, in 114, 51 and 140 s |
+| `catch-up`, `cards`, `features`, `maintenance`, `upgrade` from `74d0812` | Passed, in 294, 70, 120, 315 and 418 s |
+| `operations-faults` | **Failed:** one `deadline`, a 504 after 2.46 s where 2.4 are allowed. The request was sent while all nodes were starting, and the kernel measured 1.99 s. |
+| `operations-backfill` | **Failed:** one `deadline`, a confirmation after 2.402 s, of which the kernel measured 1.99 s. |
+| `mixed` | **Failed:** five `node_deadline`, each a 504 after 2.15 to 2.20 s where 2.15 are allowed, from a node that was starting. |
+| `disasters` | **Failed** at the same heal as above: the regions converged in 6.2 to 8.7 s. All 292 `read_bounds` were 5.1 to 8.2 s after that heal, and the five `unavailable_needs_partition` 0.4 to 1.5 s after it. One `retries_without_store`: 4 of 174 retries got 504. |
+
+So `disasters` has never passed as a whole on this release. Its first half, which has that heal, then ran on eight cores of its own, without the other jobs. Three variants ran at the same time, once each, with the rules for answers, reads, funds, availability and convergence.
+
+| Variant | Convergence, s | Longest lag of the proxy's event loop, s | Violations |
+| --- | --- | --- | --- |
+| `00864e9c` | 0.7 to 1.2 | 0.52 | None |
+| The same, with a proxy that closes a cut-off connection at once | 1.6 to 1.9 | 0.45 | None |
+| `74d0812` | 1.1 to 1.5 | 0.58 | None |
+
+The late convergence therefore depends on the available CPU. These runs do not tell whether the proxy or the nodes lacked it. On the failed record, `equal_balance_audits` and `closed_until_opened` reported their mutations.
