@@ -114,7 +114,7 @@ timeout may explain it. After the load, the first round of audits was equal and 
 
 ### What broke
 
-- **A leader ran out of memory during the import,** thrashed for six minutes, and was killed by the kernel. Its shard went on with two replicas. [The payee table](payee-slices.md) had been allowed half of the machine's memory.
+- **A leader ran out of memory during the import,** thrashed for six minutes, and was killed by the kernel. Its shard went on with two replicas. **Wrong guess: the payee table,** which had half of the memory. The [likely cause](payee-slices.md) is a ballast that became resident.
 - **No destroyed replica was re-created,** although spares were idle. A spare must keep a tenth of its file system free, and these report 258 GB, of which a quota allows 44. The reserve is now a tenth of the usable size.
 - **Slow machines had taken spares first:** five of the nine had a shard at the end. Two were in one group, which had moved before the import. That is as designed, but leaves a dead node's zone without one. Not changed.
 - `status` called 365 nodes slow during the import, when their own work had exhausted the hosts' quota. Not changed.

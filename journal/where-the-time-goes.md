@@ -256,6 +256,58 @@ The second gRPC run of the quieter set, in which all payments had a p99 of 434 m
 **The last still wait for machines that do not run.** The two busiest regions have the same load and layout, and had 0.988 and 0.965. Leaders and gateways are both within a few points of the hosts' quota, so each busy
 neighbour costs capacity that nothing replaces. The best region of any run had 0.988 of its local payments on time, and the target needs 0.992 in all five.
 
+## The fleet at the release
+
+Another 120 machines in the same layout, with 40,000,000 accounts and 25 generators. The hosts were quiet, but some had older processors, and the tunnel took 42% of a gateway's core instead of 34%. So its lower shares
+do not compare with those above: **the two commits were not alternated.** All ten runs of `23e614aa` were valid, and none had a violation. That commit still had the [rejection of late requests](input-backlog.md), which starts at 500 ms.
+
+| In their order, 60 s each | `on_time_share` |
+| --- | --- |
+| gRPC for 10 s, just after the import | 0.851 |
+| gRPC; SDK; JSON over HTTP/2 | 0.886; 0.898; 0.885 |
+| The same | 0.914; 0.901; 0.855 |
+| The same | 0.903; 0.894; 0.875 |
+
+The median gRPC run, in which all payments had a p99 of 473 ms, and a payment cost 368 µs in the processes:
+
+| Stage of a local payment | p50, ms | p99, ms | The cause of this share of the late ones |
+| --- | --- | --- | --- |
+| The client | 0.4 | 2 | 0% |
+| The network to the gateway and back | 4.2 | 28 | 35% |
+| The gateway's interval | 2.4 | 8 | 4% |
+| The network to the leader and back, with the waits until both read | 3.1 | 30 | 47% |
+| The wait for a round | 2.9 | 8 | 5% |
+| Replication and the sync | 2.7 | 12 | 9% |
+| All, against a limit of 6.4 | 17.0 | 58 | |
+
+| Percent of the core: median / 90th percentile / worst | 20 leaders | 40 followers | 60 gateways |
+| --- | --- | --- | --- |
+| Computing, in the process | 19 / 24 / 24 | 10 / 15 / 17 | 11 / 12 / 14 |
+| Its system calls | 9 / 9 / 10 | 6 / 7 / 8 | 5 / 5 / 6 |
+| Sending: the tunnel and the kernel's other work | 31 / 35 / 37 | 12 / 22 / 24 | 42 / 44 / 45 |
+| Waiting for the disk | 2 / 3 / 3 | 3 / 4 / 4 | 0 |
+| Taken by the host | 1 / 5 / 8 | 0 / 2 / 46 | 3 / 6 / 61 |
+| Idle | 35 / 46 / 51 | 68 / 73 / 75 | 39 / 41 / 47 |
+| Late local payments of its shard or its clients, % | 7.0 / 11 / 16 | | 8.0 / 14 / 29 |
+
+**There is little tail: the median machine is late.** Leaders and gateways are 59 and 58% busy, which is the [hosts' quota](stalls.md#the-causes), and over half of that is the tunnel. The process itself takes 16% of a gateway's core.
+
+`00864e9c` then ran on those and 40 more gateways, for 30 s each:
+
+| | `on_time_share` | The smallest two regions' local shares; the busiest two's | Late ones that waited for the leader to read |
+| --- | --- | --- | --- |
+| HTTP/1.1 with pools of 32 | 0.777, 0.745, 0.772 | 0.88 to 0.94; 0.63 to 0.76 | 41 to 45% |
+| gRPC | 0.882 | 0.975, 0.980; 0.79, 0.92 | 68% |
+| gRPC from 2,000 clients per region | 0.778 | 0.90, 0.96; 0.68, 0.76 | 54% |
+| One SDK client at 180,000/s, without the gateways | 0.684 | 0.95, 0.97; 0.55, 0.55 | 37% |
+
+**Wrong guess: with enough gateways, gRPC meets the target.** The gateways' part of the late payments fell from 35 to 4%, but each leader then has seven of them, and its part rose. So what stands in the way is the leaders' 3,000 packets/s, at 110 µs each.
+More shards would divide them, and the target's 120 machines have no room for both. On 60 gateways, HTTP/1.1 had 0.249\*, with a p99 of 0.8 s instead of the [earlier 11.6](http1-pools.md).
+
+Two runs ended before their load, because a generator's single client in another region timed out among that region's handshakes. `bench` now connects those first.
+
+ALTERNATION
+
 ## One machine
 
 `74d0812` and `1b89a4d7` ran alternately on a 32-core machine with a busy host. That precedes the [fix of a lone batch's window](fair-admission.md).
@@ -271,3 +323,6 @@ After that fix, on another machine, `bulk` had 157, 363 and 382 thousand payment
 
 `56c35208`, with the [log that writes each byte once](write-once-log.md), had 366, 367 and 370 thousand against 333, 336 and 320 on a quiet machine, at 38 µs per payment against 43 to 46. Its p99 was 2.4 to 2.7 s against 1.2 to 2.3.
 The 15 nodes used 0.85 cores each, so half of the machine was idle, and [the disk and the node with two leaders](capacity.md) are both near their limits.
+
+`b6e542f2` had 365, 370 and 390 thousand against 321, 336 and 318, at 39 to 41 µs against 42 to 51, with a p99 of 2.4 to 2.8 s against 0.7 to 1.7. `peak` had 0.9885 to 0.9887 against 0.9880 to 0.9884. With 64 SDK clients per region at 10,000/s, the local p99 was
+6.9 to 7.6 ms against 9.2 to 11.2. On three cores, `bulk` had 2.0 times [TigerBeetle's rate](../docs/performance.md#other-systems) with three shards, each core 89 to 99% busy by its time per transfer, so three times needs 2.9 µs per transfer and replica instead of 4.1.
