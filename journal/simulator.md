@@ -222,3 +222,7 @@ Every third starts at the oldest cluster version, and one node raises it in the 
 | `delete_before_verification` | Takes an upload as verified, so replicas delete what the store has lost | Requests that never get an answer |
 | `propose_without_evidence`, `ignore_peer_postings` | Decide a write without the archived postings, or without those from another region | A feed that differs from the balances, or `false_refusal` |
 | `image_before_fold` | Writes an account image with half a net change | A node discards an undamaged disk |
+
+## Seeds at cluster version 6
+
+The target of 10,000 was **not reached**: a seed takes about 16 s of CPU time, and the one machine was shared. Seeds 10,001 to 11,000 passed at `a190e8d1`, and 11,001 to 11,500 at `b6e542f2`. They draw a split, an added region and a retired one in about a tenth each.

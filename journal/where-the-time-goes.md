@@ -306,7 +306,14 @@ More shards would divide them, and the target's 120 machines have no room for bo
 
 Two runs ended before their load, because a generator's single client in another region timed out among that region's handshakes. `bench` now connects those first.
 
-ALTERNATION
+The releases then alternated on the 60 replica nodes, each with its own `bench`, one SDK client per region, 8 generators and 2,000,000 accounts, for 20 s:
+
+| | `on_time_share` | Local p99, ms | Read p50, ms | p99 of all payments, ms | µs per payment |
+| --- | --- | --- | --- | --- | --- |
+| `74d0812` | 0.982, 0.974, 0.983 | 27, 34, 26 | 56, 55, 56 | 548, 550, 560 | 218, 209, 213 |
+| `00864e9c` | 0.973, 0.971\*, 0.979 | 35, 39, 29 | 38, 38, 36 | 390, 389, 386 | 190, 188, 186 |
+
+The ranges overlap, but **the new release was worse in each pair,** by 0.003 to 0.009. The [hub](#one-client-per-region-with-the-hub) moved the traffic with other regions onto the leaders, which are the machines nearest their quota. That is the likely cause, and was not isolated.
 
 ## One machine
 
