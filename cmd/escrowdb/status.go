@@ -57,6 +57,16 @@ func fetchNodeStatuses(ctx context.Context, ledger *client.Client) (results []no
 	return results
 }
 
+// isTakingOver reports whether the group of candidate still has a leader of an earlier term, as during a handover. A candidate that is
+// cut off does not raise its term.
+func isTakingOver(candidate *pb.ReplicaStatus, region string, results []nodeStatusResult) bool {
+	return slices.ContainsFunc(results, func(result nodeStatusResult) bool {
+		return result.Region == region && slices.ContainsFunc(result.status.GetReplicas(), func(replica *pb.ReplicaStatus) bool {
+			return replica.GetGroup() == candidate.GetGroup() && replica.GetRole() == "leader" && replica.GetTerm() < candidate.GetTerm()
+		})
+	})
+}
+
 // reportNodeStatuses prints results, and returns an error if no node answered.
 func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusResult) error {
 	nodes := outputTable{{"NODE", "REGION", "STATE", "REPLICAS", "LEADS", "PEER REGIONS", "VERSION", "DISK"}}
@@ -101,7 +111,7 @@ func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusR
 			switch role := replica.GetRole(); {
 			case role == "leader":
 				ledGroups = append(ledGroups, replica.GetGroup())
-			case role == "follower":
+			case role == "follower", role == "candidate" && isTakingOver(replica, result.Region, results):
 			case role == "learner" && result.status.GetSplitState() != "" && replica.GetLeader() == "": // A child has no leader until the split.
 			default:
 				problems.addRow(result.Name, fmt.Sprintf("replica of %s has the role %s", replica.GetGroup(), replica.GetRole()))

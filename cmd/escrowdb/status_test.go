@@ -28,3 +28,21 @@ func TestStatusListsNoProblemForThePreparedChildOfASplit(t *testing.T) {
 	require.Contains(t, output.String(), "replica of shard-0 has the role learner")
 	require.NotContains(t, output.String(), "shard-3")
 }
+
+func TestStatusListsNoProblemForAHandover(t *testing.T) {
+	newResult := func(name string, replicas ...*pb.ReplicaStatus) nodeStatusResult {
+		return nodeStatusResult{Name: name, Region: name[:2], Reachable: true, status: &pb.NodeStatus{Ready: true, Replicas: replicas}}
+	}
+	newReplica := func(group, role string, term uint64) *pb.ReplicaStatus {
+		return &pb.ReplicaStatus{Group: group, Role: role, Term: term}
+	}
+	var output strings.Builder
+	require.NoError(t, reportNodeStatuses(&output, new(apiFlags), []nodeStatusResult{
+		newResult("eu-1", newReplica("shard-2", "leader", 1)),
+		newResult("us-1", newReplica("shard-0", "leader", 3), newReplica("shard-1", "leader", 3)),
+		newResult("us-2", newReplica("shard-0", "candidate", 4), newReplica("shard-1", "candidate", 3), newReplica("shard-2", "candidate", 4)),
+	}))
+	require.NotContains(t, output.String(), "shard-0 has the role")
+	require.Contains(t, output.String(), "shard-1 has the role candidate")
+	require.Contains(t, output.String(), "shard-2 has the role candidate")
+}
