@@ -70,7 +70,7 @@ func replayFiles(ctx context.Context, flags *apiFlags, paths []string, logger *l
 	if err != nil {
 		return nil, err
 	}
-	if err := version.Require(operator.Cluster.GetClusterVersion(), version.V6, "this release's replay"); err != nil {
+	if err := version.Require(operator.Cluster.GetClusterVersion(), version.V7, "this release's replay"); err != nil {
 		return nil, fmt.Errorf("%w. If a node that is down prevents that, replay and open with the release that has restored the region", err)
 	}
 	startContext, cancel := context.WithTimeout(ctx, flags.timeout)

@@ -14,9 +14,12 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// A file has formatVersion from version.V6 on, and oldestFormatVersion before. The previous release then reports version.ErrUnsupported
-// instead of an unknown field. Earlier formats are only read.
-const oldestFormatVersion, formatVersion = 4, 5
+// A file has oldestFormatVersion at version.Oldest, and the next format at each later cluster version. An earlier release then reports
+// version.ErrUnsupported instead of an unknown field. Earlier formats are only read.
+const (
+	oldestFormatVersion = 4
+	formatVersion       = oldestFormatVersion + version.Latest - version.Oldest
+)
 
 // ErrFileLocked reports that a node has not stored a change, and that the call can be repeated.
 var ErrFileLocked = errors.New("another process holds the lock")
@@ -149,9 +152,7 @@ func (c *Cluster) Save(path string) error {
 func (c *Cluster) Encode() []byte {
 	file := clusterFile{FormatVersion: oldestFormatVersion, Cluster: *c.Clone(), HasPermanentAdmin: c.hasPermanentAdmin()}
 	file.IssuedTokensDigest = file.hashIssuedTokens()
-	if c.GetClusterVersion() >= version.V6 {
-		file.FormatVersion = formatVersion
-	}
+	file.FormatVersion += int(c.GetClusterVersion() - version.Oldest)
 	content, err := json.MarshalIndent(file, "", "  ")
 	if err != nil {
 		panic(fmt.Sprintf("encode the cluster configuration: %v", err))

@@ -40,7 +40,7 @@ func TestLoadNamesTheInvalidField(t *testing.T) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for _, test := range []struct{ original, replacement, expected string }{
-		{`"format_version": 5`, `"format_version": 6, "new_field": 1`, "format_version is 6, expected 1 to 5: it is not supported"},
+		{`"format_version": 6`, `"format_version": 7, "new_field": 1`, "format_version is 7, expected 1 to 6: it is not supported"},
 		{`"membership_version": 0`, `"membership_version": 1`, "membership_version is 1"},
 		{`"stamp": "0:`, `"stamp": "x:`, `stamp is "x:`},
 		{`"shard_count": 4`, `"shards": 4`, `unknown field "shards"`},

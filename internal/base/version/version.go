@@ -26,12 +26,13 @@ const (
 	V4         Number = 4
 	V5         Number = 5
 	V6         Number = 6
+	V7         Number = 7
 
 	// Oldest is the lowest version at which this binary runs. It must not exceed the previous release's Latest. A node raises the
 	// configuration and the disk of a lower version to it.
 	Oldest = V5
 	// Latest is the highest version at which this binary runs. docs/testing.md says when to raise it.
-	Latest = V6
+	Latest = V7
 )
 
 // CheckHeader is the gRPC metadata key that marks a status request which needs only the node's name, the regions and the cluster version. A node

@@ -19,10 +19,26 @@ func getEntryVersion(entry *wire.Cut) version.Number {
 		}
 		required = config.GetRegionVersion(membership.Region)
 	}
-	if !proto.Equal(entry, released) {
-		return version.Latest
+	if proto.Equal(entry, released) {
+		return required
 	}
-	return required
+	copyV6Fields(released, entry)
+	if proto.Equal(entry, released) {
+		return max(required, version.V6)
+	}
+	return version.Latest
+}
+
+// copyV6Fields copies the fields that version.V6 has added. target has a Membership if source has one.
+func copyV6Fields(target, source *wire.Cut) {
+	target.PausedShardCount, target.UnsettledTimestamp = source.PausedShardCount, source.UnsettledTimestamp
+	target.SealedUntilGeneration = source.SealedUntilGeneration
+	if split := source.Split; split != nil {
+		target.Split = &wire.SplitDecision{CutNumber: split.CutNumber, MembershipVersion: split.MembershipVersion}
+	}
+	if source.Membership != nil {
+		target.Membership.ShardGroupCount = source.Membership.ShardGroupCount
+	}
 }
 
 // ProposeEntry reports whether Raft has taken entry. It returns an error if the cluster version does not allow entry.

@@ -28,7 +28,7 @@ func TestClusterVersionGatesNewEntries(t *testing.T) {
 	cutEntry.ProtoReflect().SetUnknown(newField)
 	membershipEntry.Membership.ProtoReflect().SetUnknown(newField)
 	regionEntry := &wire.Cut{Membership: &wire.Membership{Region: []byte(`{"restore": {"new_field": true}}`)}}
-	replica := NewReplica(Environment{Topology: &turn.Topology{ClusterVersion: version.V5}}, nil)
+	replica := NewReplica(Environment{Topology: &turn.Topology{ClusterVersion: version.V6}}, nil)
 	for _, entry := range []*wire.Cut{cutEntry, membershipEntry, regionEntry} {
 		_, err := replica.ProposeEntry(entry)
 		require.ErrorContains(t, err, "escrowdb cluster upgrade", "entry %v", entry)
@@ -45,5 +45,17 @@ func TestReleasedVersionsAllowTheirOwnEntries(t *testing.T) {
 	require.Equal(t, version.V5, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: region.Encode()}}))
 	region.Restore.LostPeriods[0].HistoryID, region.Restore.LostPeriods[0].KeptOffsets = 5, []uint64{6}
 	require.Equal(t, version.V5, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: region.Encode()}}))
-	require.Equal(t, version.V6, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: []byte(`{"restore": {"new_field": true}}`)}}))
+	require.Equal(t, version.Latest, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: []byte(`{"restore": {"new_field": true}}`)}}))
+
+	region.ShardCount, region.IsSplitLocked, region.Nodes[0].Gateway, region.Restore.ReplayRound = 2, true, true, 1
+	region.Lifecycle = config.Lifecycle{State: config.RegionRetired, Successor: 1, Version: 2, Generation: 3, FinalTimestamp: 4}
+	period := &region.Restore.LostPeriods[0]
+	period.HasSummaries, period.UnchangedUntil, period.AppliedUntil = true, 1, 2
+	for _, entry := range []*wire.Cut{
+		{Membership: &wire.Membership{Region: region.Encode(), ShardGroupCount: 2}},
+		{Number: 1, PausedShardCount: 2, UnsettledTimestamp: 3, SealedUntilGeneration: 4},
+		{Split: &wire.SplitDecision{CutNumber: 1, MembershipVersion: 2}},
+	} {
+		require.Equal(t, version.V6, getEntryVersion(entry), "entry %v", entry)
+	}
 }

@@ -25,6 +25,7 @@ var earlierVersions = [...]struct {
 	limits commandLimits
 }{
 	{version.V5, commandLimits{commandWatchedKeys, postings.KindHint, postings.NameRecent, postings.RoleUnreserved, postings.ToStoredReason(pb.Reason_payee_mismatch)}},
+	{version.V6, commandLimits{commandForwarding, postings.KindClosure, postings.NameRecent, postings.RoleUnreserved, postings.ToStoredReason(pb.Reason_successor_closed)}},
 }
 
 func (used commandLimits) getVersion() version.Number {
@@ -43,7 +44,7 @@ func GetCommandVersion(command []byte) version.Number {
 	used := commandLimits{command: reader.ReadUint8()}
 	if used.command == commandWrite {
 		var posting postings.Posting
-		if posting.ReadFields(&reader, false); reader.Err() != nil || posting.HasLongFlags() {
+		if posting.ReadFields(&reader, false); reader.Err() != nil {
 			return version.Latest
 		}
 		used.kind, used.nameEncoding = posting.Kind, postings.NameEncoding(command[1]>>postings.NameEncodingShift)
@@ -51,6 +52,7 @@ func GetCommandVersion(command []byte) version.Number {
 		if posting.HasHoldOption(^(postings.KeepOpen | postings.AllowExcess | postings.AllowMissing)) {
 			return version.Latest
 		}
+		return max(used.getVersion(), posting.GetFlagsVersion())
 	}
 	return used.getVersion()
 }

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"encoding/hex"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,6 +35,19 @@ func TestVersion5AllowsOnlyItsOwnCommands(t *testing.T) {
 	}
 	requireVersion(false, encodeWrite(postings.Posting{Kind: postings.KindDeposit, CrossRegion: true}))
 	requireVersion(true, encodeWrite(postings.Posting{Kind: postings.KindDeposit, PaymentName: postings.NewName([]byte("k")), CrossRegion: true}))
+}
+
+// The numbers are those of the release 7594b97d.
+func TestVersion6AllowsOnlyItsOwnCommands(t *testing.T) {
+	for value := uint8(3); value < math.MaxUint8; value++ {
+		require.Equal(t, value <= 120, ledger.GetCommandVersion([]byte{value}) <= version.V6, "command %d", value)
+		if kind := postings.Kind(value); kind != postings.KindEscape {
+			command := ledger.AppendWrite(nil, &ledger.Write{Posting: postings.Posting{Kind: kind}})
+			require.Equal(t, value <= 30, ledger.GetCommandVersion(command) <= version.V6, "kind %d", value)
+		}
+	}
+	matched := postings.Posting{Kind: postings.KindDeposit, MatchAnyRegion: true}
+	require.Equal(t, version.V6, ledger.GetCommandVersion(ledger.AppendWrite(nil, &ledger.Write{Posting: matched})))
 }
 
 // applyLocalOnlyCommands applies local_only withdrawals of 61, 101 and 60, as 72d9fb2 encodes them, to an account with a local

@@ -17,8 +17,8 @@ import (
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
 
-// restoreVersion is the cluster version that config.RestoreReplayed needs.
-const restoreVersion = version.V6
+// restoreVersion is the cluster version that the replay after a restore needs.
+const restoreVersion = version.V7
 
 // Restore rebuilds the disks of some regions, whose nodes must be stopped.
 type Restore struct {

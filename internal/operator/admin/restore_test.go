@@ -45,7 +45,7 @@ func TestRestoreRaisesTheClusterVersion(t *testing.T) {
 	}
 	_, err = restore.Run(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, version.V6, restore.Cluster.GetClusterVersion())
+	require.Equal(t, version.V7, restore.Cluster.GetClusterVersion())
 	require.True(t, restore.Cluster.IsClosed(0))
 }
 
@@ -53,10 +53,10 @@ func TestVersionCheckOfARestoreNeedsOnlyTheRunningPeers(t *testing.T) {
 	cluster, statuses := configtest.NewCluster(1, 3, 3, "us", "eu", "sa"), map[string]*pb.NodeStatus{}
 	restore := Restore{Cluster: cluster, Regions: []int{0}, DownRegions: []int{2}}
 	for _, node := range cluster.Regions[1].Nodes[1:] {
-		statuses[node.Name] = &pb.NodeStatus{Version: &pb.NodeVersion{MaxVersion: version.V6}}
+		statuses[node.Name] = &pb.NodeStatus{Version: &pb.NodeVersion{MaxVersion: version.V7}}
 	}
 	require.NoError(t, restore.checkPeerVersions(statuses))
 	outdated := cluster.Regions[1].Nodes[1].Name
-	statuses[outdated].Version.MaxVersion = version.V5
+	statuses[outdated].Version.MaxVersion = version.V6
 	require.ErrorContains(t, restore.checkPeerVersions(statuses), outdated)
 }

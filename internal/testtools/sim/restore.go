@@ -129,7 +129,7 @@ func (s *simulation) restoreWithAnswers(lost int, sources []*backup.Archive, ans
 // gatherAndFence gathers all that survives of the regions that planner fences.
 func (s *simulation) gatherAndFence(planner *backup.Planner) {
 	s.cluster = s.cluster.Clone()
-	s.cluster.ClusterVersion = max(s.cluster.GetClusterVersion(), version.V6)
+	s.cluster.ClusterVersion = max(s.cluster.GetClusterVersion(), version.V7)
 	stopTime := epoch.Add(s.now + s.operator.clockError)
 	_, err := planner.GatherStreams()
 	requireRestoreStep(err)

@@ -5,7 +5,7 @@ import (
 )
 
 const (
-	// upgradeSeedInterval selects the seeds that start at version.Oldest.
+	// upgradeSeedInterval selects the seeds that start below version.Latest. They alternate between the released versions.
 	upgradeSeedInterval = 3
 	// grownSeedInterval selects those of the other seeds whose cluster stores its data like one that has gained a region,
 	// and splits its shards.
@@ -17,7 +17,7 @@ func (s *simulation) selectClusterVersion() {
 	switch {
 	case s.options.Workload != nil:
 	case s.options.Seed%upgradeSeedInterval == 0 && !s.options.SplitsShards && !s.options.RetiresRegion:
-		s.scenario.cluster.ClusterVersion = version.Oldest
+		s.scenario.cluster.ClusterVersion = version.Oldest + version.Number(s.options.Seed/upgradeSeedInterval)%(version.Latest-version.Oldest)
 	case s.options.Seed%grownSeedInterval == 0 && !s.options.AddsRegion:
 		cluster := s.scenario.cluster
 		cluster.InitialRegionCount = max(len(cluster.Regions)-1, 1)

@@ -60,6 +60,17 @@ func (p *Posting) getAliasedFlag() postingFlags {
 // HasLongFlags reports whether the encoding of p needs version.V6 for its flags.
 func (p *Posting) HasLongFlags() bool { return p.getFlags()&^p.getAliasedFlag() > math.MaxUint8 }
 
+// GetFlagsVersion returns the cluster version, at least version.Oldest, that the flags of p need.
+func (p *Posting) GetFlagsVersion() version.Number {
+	switch {
+	case p.getFlags() >= flagMatchAnyRegion<<1:
+		return version.V7
+	case p.HasLongFlags():
+		return version.V6
+	}
+	return version.V5
+}
+
 // appendFlags takes the result of getFlags, which must not be 0.
 func (p *Posting) appendFlags(buffer []byte, flags postingFlags) []byte {
 	switch {
