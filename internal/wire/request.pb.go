@@ -707,8 +707,10 @@ type Replay struct {
 	ReturningAmounts map[string]int64    `protobuf:"bytes,90,rep,name=returning_amounts,json=returningAmounts,proto3" json:"returning_amounts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	ShareForwarding  *v1.ShareForwarding `protobuf:"bytes,120,opt,name=share_forwarding,json=shareForwarding,proto3" json:"share_forwarding,omitempty"`
 	TokenName        string              `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, only the match record is replayed, which leads to the prefix of this region. Cluster version 7.
+	MatchedRegion *uint32 `protobuf:"varint,160,opt,name=matched_region,json=matchedRegion,proto3,oneof" json:"matched_region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replay) Reset() {
@@ -853,6 +855,13 @@ func (x *Replay) GetTokenName() string {
 	return ""
 }
 
+func (x *Replay) GetMatchedRegion() uint32 {
+	if x != nil && x.MatchedRegion != nil {
+		return *x.MatchedRegion
+	}
+	return 0
+}
+
 // Hint announces an account's debits in a region.
 type Hint struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -947,7 +956,9 @@ type Terms struct {
 	// With match_any_region: a leader has selected the prefix of payment_id and related_id.
 	IsPrefixSelected bool `protobuf:"varint,160,opt,name=is_prefix_selected,json=isPrefixSelected,proto3" json:"is_prefix_selected,omitempty"`
 	// For a GET_PAYMENT with match_any_region: the follow-up whose hold or original payment is to be found, if any.
-	FollowUp      Operation      `protobuf:"varint,161,opt,name=follow_up,json=followUp,proto3,enum=escrowdb.wire.Operation" json:"follow_up,omitempty"`
+	FollowUp Operation `protobuf:"varint,161,opt,name=follow_up,json=followUp,proto3,enum=escrowdb.wire.Operation" json:"follow_up,omitempty"`
+	// One region index per byte: the prefixes whose match records the request has followed, in that order. Cluster version 7.
+	MatchChain    []byte         `protobuf:"bytes,162,opt,name=match_chain,json=matchChain,proto3" json:"match_chain,omitempty"`
 	CoverageQuery *CoverageQuery `protobuf:"bytes,90,opt,name=coverage_query,json=coverageQuery,proto3" json:"coverage_query,omitempty"`
 	// The requested legs. Only a replay has their outcome.
 	Transaction   *v1.Transaction `protobuf:"bytes,92,opt,name=transaction,proto3" json:"transaction,omitempty"`
@@ -1068,6 +1079,13 @@ func (x *Terms) GetFollowUp() Operation {
 		return x.FollowUp
 	}
 	return Operation_UNSPECIFIED
+}
+
+func (x *Terms) GetMatchChain() []byte {
+	if x != nil {
+		return x.MatchChain
+	}
+	return nil
 }
 
 func (x *Terms) GetCoverageQuery() *CoverageQuery {
@@ -2936,8 +2954,12 @@ type KeyQuery struct {
 	End    uint64                 `protobuf:"fixed64,5,opt,name=end,proto3" json:"end,omitempty"`
 	// If set, the answer is one FoundPosting whose record is the annotation of this account's opening, and only origin applies. Cluster version 6.
 	AnnotatedAccountId string `protobuf:"bytes,210,opt,name=annotated_account_id,json=annotatedAccountId,proto3" json:"annotated_account_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If set, only the region that decides the IDs of origin answers, and finds the segments in its filter. These are the fields of a
+	// lookup.Key. Cluster version 7.
+	WideHash      *uint64 `protobuf:"fixed64,160,opt,name=wide_hash,json=wideHash,proto3,oneof" json:"wide_hash,omitempty"`
+	Time          uint64  `protobuf:"varint,161,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyQuery) Reset() {
@@ -3010,6 +3032,20 @@ func (x *KeyQuery) GetAnnotatedAccountId() string {
 		return x.AnnotatedAccountId
 	}
 	return ""
+}
+
+func (x *KeyQuery) GetWideHash() uint64 {
+	if x != nil && x.WideHash != nil {
+		return *x.WideHash
+	}
+	return 0
+}
+
+func (x *KeyQuery) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 // FoundPosting is a stream record and its offset.
@@ -3113,7 +3149,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12#\n" +
 	"\rarrival_count\x18\x02 \x01(\x04R\farrivalCount\x12%\n" +
 	"\x0ecredit_sources\x18\x03 \x03(\rR\rcreditSources\x12+\n" +
-	"\x11credit_timestamps\x18\x04 \x03(\x06R\x10creditTimestamps\"\x86\a\n" +
+	"\x11credit_timestamps\x18\x04 \x03(\x06R\x10creditTimestamps\"\xc6\a\n" +
 	"\x06Replay\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
@@ -3131,17 +3167,19 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x11returning_amounts\x18Z \x03(\v2+.escrowdb.wire.Replay.ReturningAmountsEntryR\x10returningAmounts\x12G\n" +
 	"\x10share_forwarding\x18x \x01(\v2\x1c.escrowdb.v1.ShareForwardingR\x0fshareForwarding\x12\x1d\n" +
 	"\n" +
-	"token_name\x18F \x01(\tR\ttokenName\x1aC\n" +
+	"token_name\x18F \x01(\tR\ttokenName\x12+\n" +
+	"\x0ematched_region\x18\xa0\x01 \x01(\rH\x01R\rmatchedRegion\x88\x01\x01\x1aC\n" +
 	"\x15ReturningAmountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x11\n" +
-	"\x0f_hold_remaining\"\x8c\x01\n" +
+	"\x0f_hold_remainingB\x11\n" +
+	"\x0f_matched_region\"\x8c\x01\n" +
 	"\x04Hint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
 	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\x12\x19\n" +
 	"\x05fence\x18\x05 \x01(\x06H\x00R\x05fence\x88\x01\x01B\b\n" +
-	"\x06_fenceJ\x04\b\x01\x10\x02\"\x90\x05\n" +
+	"\x06_fenceJ\x04\b\x01\x10\x02\"\xb2\x05\n" +
 	"\x05Terms\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\x01 \x01(\fR\n" +
@@ -3158,7 +3196,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x11needs_two_regions\x18\x0f \x01(\bR\x0fneedsTwoRegions\x12(\n" +
 	"\x10match_any_region\x18\x0e \x01(\bR\x0ematchAnyRegion\x12-\n" +
 	"\x12is_prefix_selected\x18\xa0\x01 \x01(\bR\x10isPrefixSelected\x126\n" +
-	"\tfollow_up\x18\xa1\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\bfollowUp\x12C\n" +
+	"\tfollow_up\x18\xa1\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\bfollowUp\x12 \n" +
+	"\vmatch_chain\x18\xa2\x01 \x01(\fR\n" +
+	"matchChain\x12C\n" +
 	"\x0ecoverage_query\x18Z \x01(\v2\x1c.escrowdb.wire.CoverageQueryR\rcoverageQuery\x12:\n" +
 	"\vtransaction\x18\\ \x01(\v2\x18.escrowdb.v1.TransactionR\vtransaction\x12<\n" +
 	"\vreservation\x18[ \x01(\v2\x1a.escrowdb.wire.ReservationR\vreservation\"\x85\x01\n" +
@@ -3343,14 +3383,18 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12#\n" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12%\n" +
 	"\x0ebalance_digest\x18\x04 \x01(\x06R\rbalanceDigest\x12%\n" +
-	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest\"\xa7\x01\n" +
+	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest\"\xed\x01\n" +
 	"\bKeyQuery\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
 	"\x05order\x18\x03 \x01(\x04R\x05order\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\x06R\x03end\x121\n" +
-	"\x14annotated_account_id\x18\xd2\x01 \x01(\tR\x12annotatedAccountId\">\n" +
+	"\x14annotated_account_id\x18\xd2\x01 \x01(\tR\x12annotatedAccountId\x12!\n" +
+	"\twide_hash\x18\xa0\x01 \x01(\x06H\x00R\bwideHash\x88\x01\x01\x12\x13\n" +
+	"\x04time\x18\xa1\x01 \x01(\x04R\x04timeB\f\n" +
+	"\n" +
+	"_wide_hash\">\n" +
 	"\fFoundPosting\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record*\xce\x05\n" +
@@ -3571,6 +3615,7 @@ func file_internal_wire_request_proto_init() {
 	file_internal_wire_request_proto_msgTypes[16].OneofWrappers = []any{}
 	file_internal_wire_request_proto_msgTypes[18].OneofWrappers = []any{}
 	file_internal_wire_request_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -472,6 +472,13 @@ func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MatchedRegion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MatchedRegion))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ShareForwarding != nil {
 		size, err := m.ShareForwarding.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -708,6 +715,15 @@ func (m *Terms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MatchChain) > 0 {
+		i -= len(m.MatchChain)
+		copy(dAtA[i:], m.MatchChain)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MatchChain)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.FollowUp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowUp))
@@ -2640,6 +2656,21 @@ func (m *KeyQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.Time != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Time))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.WideHash != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.WideHash))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.End != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.End))
@@ -2937,6 +2968,9 @@ func (m *Replay) SizeVT() (n int) {
 		l = m.ShareForwarding.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MatchedRegion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MatchedRegion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3020,6 +3054,10 @@ func (m *Terms) SizeVT() (n int) {
 	}
 	if m.FollowUp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowUp))
+	}
+	l = len(m.MatchChain)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3737,6 +3775,12 @@ func (m *KeyQuery) SizeVT() (n int) {
 	}
 	if m.End != 0 {
 		n += 9
+	}
+	if m.WideHash != nil {
+		n += 10
+	}
+	if m.Time != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Time))
 	}
 	l = len(m.AnnotatedAccountId)
 	if l > 0 {
@@ -5462,6 +5506,26 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchedRegion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MatchedRegion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6030,6 +6094,40 @@ func (m *Terms) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 162:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchChain", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MatchChain = append(m.MatchChain[:0], dAtA[iNdEx:postIndex]...)
+			if m.MatchChain == nil {
+				m.MatchChain = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10659,6 +10757,36 @@ func (m *KeyQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.End = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 160:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideHash", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.WideHash = &v
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Time", wireType)
+			}
+			m.Time = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Time |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnnotatedAccountId", wireType)
@@ -12548,6 +12676,26 @@ func (m *Replay) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchedRegion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MatchedRegion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13118,6 +13266,37 @@ func (m *Terms) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 162:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchChain", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MatchChain = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17805,6 +17984,36 @@ func (m *KeyQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.End = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 160:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideHash", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.WideHash = &v
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Time", wireType)
+			}
+			m.Time = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Time |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnnotatedAccountId", wireType)

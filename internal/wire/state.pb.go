@@ -1592,6 +1592,8 @@ type SegmentObjects struct {
 	IndexEntryCount uint64                 `protobuf:"varint,5,opt,name=index_entry_count,json=indexEntryCount,proto3" json:"index_entry_count,omitempty"`
 	// Set from cluster version 6. Without it, the filter keys may omit the payments of other regions (lookup.FilterCheck).
 	HasCompleteFilter bool `protobuf:"varint,6,opt,name=has_complete_filter,json=hasCompleteFilter,proto3" json:"has_complete_filter,omitempty"`
+	// Set from cluster version 7. The filter keys of payments hash the whole ID of the account, not only 24 bits.
+	HasWideFilterKeys bool `protobuf:"varint,7,opt,name=has_wide_filter_keys,json=hasWideFilterKeys,proto3" json:"has_wide_filter_keys,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1664,6 +1666,13 @@ func (x *SegmentObjects) GetIndexEntryCount() uint64 {
 func (x *SegmentObjects) GetHasCompleteFilter() bool {
 	if x != nil {
 		return x.HasCompleteFilter
+	}
+	return false
+}
+
+func (x *SegmentObjects) GetHasWideFilterKeys() bool {
+	if x != nil {
+		return x.HasWideFilterKeys
 	}
 	return false
 }
@@ -2789,8 +2798,10 @@ type LedgerFiles struct {
 	TransferBase     *LocalBase `protobuf:"bytes,13,opt,name=transfer_base,json=transferBase,proto3" json:"transfer_base,omitempty"`
 	TransferLogs     []*LogFile `protobuf:"bytes,14,rep,name=transfer_logs,json=transferLogs,proto3" json:"transfer_logs,omitempty"`
 	HasTransferImage bool       `protobuf:"varint,15,opt,name=has_transfer_image,json=hasTransferImage,proto3" json:"has_transfer_image,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Like filter, for the lookup.Index.RebuiltFilter. Cluster version 7.
+	RebuiltFilter []byte `protobuf:"bytes,20,opt,name=rebuilt_filter,json=rebuiltFilter,proto3" json:"rebuilt_filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerFiles) Reset() {
@@ -2884,6 +2895,13 @@ func (x *LedgerFiles) GetHasTransferImage() bool {
 		return x.HasTransferImage
 	}
 	return false
+}
+
+func (x *LedgerFiles) GetRebuiltFilter() []byte {
+	if x != nil {
+		return x.RebuiltFilter
+	}
+	return nil
 }
 
 type LogFile struct {
@@ -3941,14 +3959,15 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\blog_ends\x18\x01 \x03(\x04R\alogEnds\x127\n" +
 	"\aobjects\x18\x03 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x06R\x05clock\x12\x16\n" +
-	"\x06floors\x18\x05 \x03(\x06R\x06floorsJ\x04\b\x02\x10\x03\"\xe1\x01\n" +
+	"\x06floors\x18\x05 \x03(\x06R\x06floorsJ\x04\b\x02\x10\x03\"\x92\x02\n" +
 	"\x0eSegmentObjects\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1b\n" +
 	"\tupload_id\x18\x03 \x01(\x06R\buploadId\x12(\n" +
 	"\x10filter_key_count\x18\x04 \x01(\x04R\x0efilterKeyCount\x12*\n" +
 	"\x11index_entry_count\x18\x05 \x01(\x04R\x0findexEntryCount\x12.\n" +
-	"\x13has_complete_filter\x18\x06 \x01(\bR\x11hasCompleteFilter\"n\n" +
+	"\x13has_complete_filter\x18\x06 \x01(\bR\x11hasCompleteFilter\x12/\n" +
+	"\x14has_wide_filter_keys\x18\a \x01(\bR\x11hasWideFilterKeys\"n\n" +
 	"\fFreezeChange\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\x04R\x04link\x12\x16\n" +
@@ -4036,7 +4055,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06Inflow\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\rR\bcurrency\x12\x12\n" +
 	"\x04high\x18\x02 \x01(\x12R\x04high\x12\x10\n" +
-	"\x03low\x18\x03 \x01(\x04R\x03low\"\xa2\x03\n" +
+	"\x03low\x18\x03 \x01(\x04R\x03low\"\xc9\x03\n" +
 	"\vLedgerFiles\x12*\n" +
 	"\x04logs\x18\x01 \x03(\v2\x16.escrowdb.wire.LogFileR\x04logs\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\fR\x05index\x121\n" +
@@ -4047,7 +4066,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06filter\x18\f \x01(\fR\x06filter\x12=\n" +
 	"\rtransfer_base\x18\r \x01(\v2\x18.escrowdb.wire.LocalBaseR\ftransferBase\x12;\n" +
 	"\rtransfer_logs\x18\x0e \x03(\v2\x16.escrowdb.wire.LogFileR\ftransferLogs\x12,\n" +
-	"\x12has_transfer_image\x18\x0f \x01(\bR\x10hasTransferImage\"K\n" +
+	"\x12has_transfer_image\x18\x0f \x01(\bR\x10hasTransferImage\x12%\n" +
+	"\x0erebuilt_filter\x18\x14 \x01(\fR\rrebuiltFilter\"K\n" +
 	"\aLogFile\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\x04R\x06length\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\fR\x04tail\x12\x14\n" +

@@ -2428,7 +2428,7 @@ func (x *RegionProgress) GetPending() []string {
 
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// With match_any_region, the prefix may differ from the request's. The outcome is stored under this ID only.
+	// The prefix differs from the request's if match_any_region has matched that to another ID. The outcome is stored under this ID only.
 	Id     string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Status Status `protobuf:"varint,2,opt,name=status,proto3,enum=escrowdb.v1.Status" json:"status,omitempty"`
 	Reason Reason `protobuf:"varint,3,opt,name=reason,proto3,enum=escrowdb.v1.Reason" json:"reason,omitempty"`
@@ -6051,8 +6051,10 @@ type AnsweredWrite struct {
 	ReturningAmounts *PayerAmounts `protobuf:"bytes,40,opt,name=returning_amounts,json=returningAmounts,proto3,oneof" json:"returning_amounts,omitempty"`
 	// Without an answer: the write's shard forwards the shares of its closed accounts, which a closed region otherwise keeps.
 	ShareForwarding *ShareForwarding `protobuf:"bytes,50,opt,name=share_forwarding,json=shareForwarding,proto3,oneof" json:"share_forwarding,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For an answer whose id has another prefix than the request's: replay not the write, but the match that leads from the request's ID to that id.
+	RestoresMatch *bool `protobuf:"varint,160,opt,name=restores_match,json=restoresMatch,proto3,oneof" json:"restores_match,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnsweredWrite) Reset() {
@@ -6160,6 +6162,13 @@ func (x *AnsweredWrite) GetShareForwarding() *ShareForwarding {
 		return x.ShareForwarding
 	}
 	return nil
+}
+
+func (x *AnsweredWrite) GetRestoresMatch() bool {
+	if x != nil && x.RestoresMatch != nil {
+		return *x.RestoresMatch
+	}
+	return false
 }
 
 type ShareForwarding struct {
@@ -9153,7 +9162,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\x06R\x02id\"\x86\x01\n" +
 	" ListConfigurationChangesResponse\x12:\n" +
 	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xe9\x06\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa9\a\n" +
 	"\rAnsweredWrite\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x122\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseR\x06answer\x12*\n" +
@@ -9165,7 +9174,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10returning_amount\x18\b \x01(\x03H\x05R\x0freturningAmount\x88\x01\x01\x12(\n" +
 	"\ris_summarized\x18\t \x01(\bH\x06R\fisSummarized\x88\x01\x01\x12K\n" +
 	"\x11returning_amounts\x18( \x01(\v2\x19.escrowdb.v1.PayerAmountsH\aR\x10returningAmounts\x88\x01\x01\x12L\n" +
-	"\x10share_forwarding\x182 \x01(\v2\x1c.escrowdb.v1.ShareForwardingH\bR\x0fshareForwarding\x88\x01\x01B\x11\n" +
+	"\x10share_forwarding\x182 \x01(\v2\x1c.escrowdb.v1.ShareForwardingH\bR\x0fshareForwarding\x88\x01\x01\x12+\n" +
+	"\x0erestores_match\x18\xa0\x01 \x01(\bH\tR\rrestoresMatch\x88\x01\x01B\x11\n" +
 	"\x0f_hold_remainingB\x10\n" +
 	"\x0e_adjusted_holdB\x12\n" +
 	"\x10_hold_settlementB\x17\n" +
@@ -9174,7 +9184,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x11_returning_amountB\x10\n" +
 	"\x0e_is_summarizedB\x14\n" +
 	"\x12_returning_amountsB\x13\n" +
-	"\x11_share_forwarding\"\x82\x02\n" +
+	"\x11_share_forwardingB\x11\n" +
+	"\x0f_restores_match\"\x82\x02\n" +
 	"\x0fShareForwarding\x12,\n" +
 	"\x12except_account_ids\x18\x01 \x03(\tR\x10exceptAccountIds\x12&\n" +
 	"\x0fonly_account_id\x18\x02 \x01(\tR\ronlyAccountId\x126\n" +
