@@ -25,6 +25,7 @@ func splitEnvelope(envelope *wire.Envelope, payload []byte, sizeLimit int) (part
 		Disk: envelope.Disk, WallTime: envelope.WallTime, CanLead: envelope.CanLead, ConfigurationVersion: envelope.ConfigurationVersion,
 		ConfigurationDigest: envelope.ConfigurationDigest, MembershipVersion: envelope.MembershipVersion, RestoreVersion: envelope.RestoreVersion,
 		ClusterVersion: envelope.ClusterVersion, BatchIntervalUs: envelope.BatchIntervalUs, SaturationPercent: envelope.SaturationPercent,
+		ShardCount: envelope.ShardCount, RegionCount: envelope.RegionCount, CommittedRegionCount: envelope.CommittedRegionCount, IsSettled: envelope.IsSettled,
 	})
 	for len(payload) > 0 {
 		fields := payload[:measureFields(payload, sizeLimit)]

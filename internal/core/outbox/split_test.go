@@ -2,10 +2,13 @@ package outbox
 
 import (
 	"bytes"
+	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -44,6 +47,29 @@ func TestPartsHoldTheWholeEnvelopeAndEachDescribesTheSender(t *testing.T) {
 		decoded := mergeParts(t, Assembler{}, part)
 		require.Equal(t, []any{uint64(5), int64(6), true, uint64(7)},
 			[]any{decoded.Disk.GetSequence(), decoded.WallTime, decoded.CanLead, decoded.ConfigurationVersion})
+	}
+}
+
+// A scalar field that is added to Envelope must be repeated in every part, unless it is listed here as a message.
+func TestEveryPartRepeatsEveryScalarFieldThatIsNoMessage(t *testing.T) {
+	messageFields := []protoreflect.Name{"refuted_rollback_nonce", "configuration", "requests_node_report"}
+	maxValues := map[protoreflect.Kind]any{
+		protoreflect.BoolKind: true, protoreflect.Uint32Kind: uint32(math.MaxUint16), protoreflect.Uint64Kind: uint64(math.MaxUint32),
+		protoreflect.Fixed64Kind: uint64(math.MaxUint64), protoreflect.Sfixed64Kind: int64(math.MaxInt64),
+	}
+	header := new(wire.Envelope)
+	fields := header.ProtoReflect().Descriptor().Fields()
+	for index := range fields.Len() {
+		if field := fields.Get(index); field.Message() == nil && !field.IsList() && !slices.Contains(messageFields, field.Name()) {
+			require.Contains(t, maxValues, field.Kind(), field.Name())
+			header.ProtoReflect().Set(field, protoreflect.ValueOf(maxValues[field.Kind()]))
+		}
+	}
+	envelope := newSnapshotEnvelope(1)
+	proto.Merge(envelope, header)
+	for _, part := range splitEnvelope(envelope, wire.Marshal(envelope), testEnvelopeSize) {
+		require.Less(t, len(part), testEnvelopeSize+128)
+		require.Equal(t, header.String(), mergeParts(t, Assembler{}, part).String())
 	}
 }
 

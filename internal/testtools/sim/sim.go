@@ -25,6 +25,9 @@ import (
 // smallCutSize makes the backlogs of drawn traffic take several cuts. Half of the seeds use it.
 const smallCutSize = 16 << 10
 
+// smallEnvelopeSize divides the envelopes of drawn traffic. One seed in smallEnvelopeSeedInterval uses it.
+const smallEnvelopeSize, smallEnvelopeSeedInterval = 512, 13
+
 // Options selects a run.
 type Options struct {
 	Seed uint64
@@ -181,7 +184,10 @@ func (s *simulation) catchFailure(run func()) (err error) {
 
 func (s *simulation) runPhases() {
 	s.scenario = drawScenario(s.random, s.options)
-	s.scenario.tuning.EnvelopeSize = s.options.EnvelopeSize
+	if s.options.Workload == nil && s.options.Seed%smallEnvelopeSeedInterval == 7 {
+		s.scenario.tuning.EnvelopeSize = smallEnvelopeSize
+	}
+	s.scenario.tuning.EnvelopeSize = cmp.Or(s.options.EnvelopeSize, s.scenario.tuning.EnvelopeSize)
 	s.scenario.tuning.MemorySize = cmp.Or(s.options.MemorySize, s.scenario.tuning.MemorySize)
 	if s.options.Workload == nil && s.options.Seed/4%2 == 1 {
 		s.scenario.tuning.CutSize = smallCutSize

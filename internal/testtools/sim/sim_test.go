@@ -66,6 +66,20 @@ func TestSplitEnvelopesUnderAllFaults(t *testing.T) {
 	}
 }
 
+func TestSplitEnvelopesAfterAChangeOfTheShardsOrRegions(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	for name, options := range map[string]Options{"split": {SplitsShards: true}, "addition": {AddsRegion: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options.Seed, options.EnvelopeSize = 1, smallEnvelopeSize
+			result := Run(options)
+			require.NoError(t, result.Err)
+			require.Positive(t, result.Counters["envelopes_split"])
+		})
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	skipUnlessLongTestsFit(t)
 	t.Parallel()
