@@ -2828,8 +2828,10 @@ type ShardReport struct {
 	ApplyLimits []uint64 `protobuf:"varint,15,rep,packed,name=apply_limits,json=applyLimits,proto3" json:"apply_limits,omitempty"`
 	// Set while the shard is ready for the next step of a split. Cluster version 6.
 	SplitReadiness *SplitReadiness `protobuf:"bytes,200,opt,name=split_readiness,json=splitReadiness,proto3" json:"split_readiness,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In an added region: the shard has the history before its seed, of every origin. Cluster version 7.
+	HasSeededHistory bool `protobuf:"varint,170,opt,name=has_seeded_history,json=hasSeededHistory,proto3" json:"has_seeded_history,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -2946,6 +2948,13 @@ func (x *ShardReport) GetSplitReadiness() *SplitReadiness {
 	return nil
 }
 
+func (x *ShardReport) GetHasSeededHistory() bool {
+	if x != nil {
+		return x.HasSeededHistory
+	}
+	return false
+}
+
 // StagedNetChangeReport says that a shard can also apply any timestamp of origin from floor to that of marker.
 type StagedNetChangeReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3008,11 +3017,13 @@ func (x *StagedNetChangeReport) GetMarker() *Cut {
 }
 
 type CutBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Cuts          []*Cut                 `protobuf:"bytes,2,rep,name=cuts,proto3" json:"cuts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Cuts  []*Cut                 `protobuf:"bytes,2,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// Every shard of the region has reported has_seeded_history. Cluster version 7.
+	RegionHasSeededHistory bool `protobuf:"varint,170,opt,name=region_has_seeded_history,json=regionHasSeededHistory,proto3" json:"region_has_seeded_history,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CutBatch) Reset() {
@@ -3057,6 +3068,13 @@ func (x *CutBatch) GetCuts() []*Cut {
 		return x.Cuts
 	}
 	return nil
+}
+
+func (x *CutBatch) GetRegionHasSeededHistory() bool {
+	if x != nil {
+		return x.RegionHasSeededHistory
+	}
+	return false
 }
 
 // RegionMessage goes from the leader of a shard to the leader of the same shard in another region, directly or
@@ -4765,7 +4783,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06offset\x18\x05 \x01(\x04R\x06offset\"\x89\x04\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\"\xb8\x04\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x06R\x06closed\x12\x14\n" +
@@ -4778,14 +4796,16 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x10requests_discard\x18\t \x01(\bR\x0frequestsDiscard\x12-\n" +
 	"\x12summary_timestamps\x18\x0e \x03(\x04R\x11summaryTimestamps\x12!\n" +
 	"\fapply_limits\x18\x0f \x03(\x04R\vapplyLimits\x12G\n" +
-	"\x0fsplit_readiness\x18\xc8\x01 \x01(\v2\x1d.escrowdb.wire.SplitReadinessR\x0esplitReadiness\"q\n" +
+	"\x0fsplit_readiness\x18\xc8\x01 \x01(\v2\x1d.escrowdb.wire.SplitReadinessR\x0esplitReadiness\x12-\n" +
+	"\x12has_seeded_history\x18\xaa\x01 \x01(\bR\x10hasSeededHistory\"q\n" +
 	"\x15StagedNetChangeReport\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x06R\x05floor\x12*\n" +
-	"\x06marker\x18\x03 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"H\n" +
+	"\x06marker\x18\x03 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"\x84\x01\n" +
 	"\bCutBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xcb\t\n" +
+	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\x12:\n" +
+	"\x19region_has_seeded_history\x18\xaa\x01 \x01(\bR\x16regionHasSeededHistory\"\xcb\t\n" +
 	"\rRegionMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vfrom_region\x18\x02 \x01(\rR\n" +

@@ -2875,6 +2875,8 @@ type ShardAudit struct {
 	PaymentCount  uint64                 `protobuf:"varint,3,opt,name=payment_count,json=paymentCount,proto3" json:"payment_count,omitempty"`
 	BalanceDigest uint64                 `protobuf:"fixed64,4,opt,name=balance_digest,json=balanceDigest,proto3" json:"balance_digest,omitempty"`
 	HistoryDigest uint64                 `protobuf:"fixed64,5,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
+	// The audit has a cut-off, and its cut covers every posting up to that. Cluster version 7.
+	IsFinal       bool `protobuf:"varint,170,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2944,6 +2946,13 @@ func (x *ShardAudit) GetHistoryDigest() uint64 {
 	return 0
 }
 
+func (x *ShardAudit) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
 // KeyQuery selects the postings of one origin under an index key, whose timestamps are above start and at most end.
 type KeyQuery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2954,6 +2963,8 @@ type KeyQuery struct {
 	End    uint64                 `protobuf:"fixed64,5,opt,name=end,proto3" json:"end,omitempty"`
 	// If set, the answer is one FoundPosting whose record is the annotation of this account's opening, and only origin applies. Cluster version 6.
 	AnnotatedAccountId string `protobuf:"bytes,210,opt,name=annotated_account_id,json=annotatedAccountId,proto3" json:"annotated_account_id,omitempty"`
+	// If set too, the record describes the account's write with this stored name instead: its annotation, with a length, and its author. Cluster version 7.
+	AnnotatedName []byte `protobuf:"bytes,170,opt,name=annotated_name,json=annotatedName,proto3" json:"annotated_name,omitempty"`
 	// If set, only the region that decides the IDs of origin answers, and finds the segments in its filter. These are the fields of a
 	// lookup.Key. Cluster version 7.
 	WideHash      *uint64 `protobuf:"fixed64,160,opt,name=wide_hash,json=wideHash,proto3,oneof" json:"wide_hash,omitempty"`
@@ -3032,6 +3043,13 @@ func (x *KeyQuery) GetAnnotatedAccountId() string {
 		return x.AnnotatedAccountId
 	}
 	return ""
+}
+
+func (x *KeyQuery) GetAnnotatedName() []byte {
+	if x != nil {
+		return x.AnnotatedName
+	}
+	return nil
 }
 
 func (x *KeyQuery) GetWideHash() uint64 {
@@ -3376,21 +3394,23 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\vbalance_sum\x18\x02 \x01(\tR\n" +
 	"balanceSum\x12\x1d\n" +
 	"\n" +
-	"net_inflow\x18\x03 \x01(\tR\tnetInflow\"\xd9\x01\n" +
+	"net_inflow\x18\x03 \x01(\tR\tnetInflow\"\xf5\x01\n" +
 	"\n" +
 	"ShardAudit\x123\n" +
 	"\x06totals\x18\x01 \x03(\v2\x1b.escrowdb.wire.CurrencySumsR\x06totals\x12#\n" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12#\n" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12%\n" +
 	"\x0ebalance_digest\x18\x04 \x01(\x06R\rbalanceDigest\x12%\n" +
-	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest\"\xed\x01\n" +
+	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest\x12\x1a\n" +
+	"\bis_final\x18\xaa\x01 \x01(\bR\aisFinal\"\x95\x02\n" +
 	"\bKeyQuery\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
 	"\x05order\x18\x03 \x01(\x04R\x05order\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\x06R\x03end\x121\n" +
-	"\x14annotated_account_id\x18\xd2\x01 \x01(\tR\x12annotatedAccountId\x12!\n" +
+	"\x14annotated_account_id\x18\xd2\x01 \x01(\tR\x12annotatedAccountId\x12&\n" +
+	"\x0eannotated_name\x18\xaa\x01 \x01(\fR\rannotatedName\x12!\n" +
 	"\twide_hash\x18\xa0\x01 \x01(\x06H\x00R\bwideHash\x88\x01\x01\x12\x13\n" +
 	"\x04time\x18\xa1\x01 \x01(\x04R\x04timeB\f\n" +
 	"\n" +
