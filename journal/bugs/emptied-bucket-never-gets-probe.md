@@ -6,3 +6,5 @@
 - **Fix.** A node writes the probe again when its read is denied, at most every 10 s. A restore still writes nothing.
 - **Cost.** One small write per node every 10 s while its credentials may read nothing.
 - **Test.** `TestDeniedReadOfAMissingKeyIsNoOutage`.
+
+**Replaced.** This fix [lost data](denied-restore-point-loses-writes.md). A denial now always counts as an outage, `s3:ListBucket` is required, and that test is gone.

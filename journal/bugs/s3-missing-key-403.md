@@ -10,3 +10,5 @@ denial names AWS KMS. If the probe is denied too, the error names both permissio
 **Cost.** Three requests for a missing object, without the permission. A policy that denies single objects under the prefix makes them count as missing.
 
 **Tests.** `TestDeniedReadOfAMissingKeyIsNoOutage`.
+
+**Replaced.** This fix [lost data](denied-restore-point-loses-writes.md). A denial now always counts as an outage, `s3:ListBucket` is required, and that test is gone.

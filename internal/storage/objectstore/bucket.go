@@ -13,7 +13,6 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -43,8 +42,6 @@ type Bucket struct {
 	directory directory
 	// hasProbe means that this Bucket has written probeName.
 	hasProbe atomic.Bool
-	// probeRewriteTime is when readProbe last tried to write probeName.
-	probeRewriteTime atomic.Pointer[time.Time]
 	// hasObjects means that a read or checkHasObjects has found an object.
 	hasObjects atomic.Bool
 }
@@ -153,7 +150,7 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) 
 	}
 	name = b.prefix + name
 	storedOffset, storedLength := int64(offset/archive.PageSize*storedPageSize), int64(length/archive.PageSize*storedPageSize)
-	reader, err := b.openRange(ctx, name, storedOffset, storedLength)
+	reader, err := b.objects.NewRangeReader(ctx, name, storedOffset, storedLength, nil)
 	if err != nil {
 		if err = b.convertReadError(name, err); err == nil && offset > 0 {
 			err = b.checkObjectEnd(ctx, name, storedOffset)
@@ -185,7 +182,7 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) 
 // checkObjectEnd returns an error unless the object name ends by storedOffset. The code InvalidRange does not prove that, since a proxy may have
 // redirected the request to its page in another bucket.
 func (b *Bucket) checkObjectEnd(ctx context.Context, name string, storedOffset int64) error {
-	reader, err := b.openRange(ctx, name, 0, 1)
+	reader, err := b.objects.NewRangeReader(ctx, name, 0, 1, nil)
 	if err != nil {
 		return b.convertReadError(name, err)
 	}
@@ -209,7 +206,11 @@ func (b *Bucket) convertReadError(name string, err error) error {
 	if failure, found := errors.AsType[*smithyhttp.ResponseError](err); found && isRedirectedToAnotherKey(failure.Response.Request, name) {
 		return fmt.Errorf("the request for object %s was redirected to %s; check the store's endpoint: %w", name, failure.Response.Request.URL.Path, newOutageError(err))
 	}
-	if code != "NoSuchKey" && !errors.Is(err, errDeniedAsMissing) && (b.directory == "" || gcerrors.Code(err) != gcerrors.NotFound) {
+	if code == "AccessDenied" {
+		// Without s3:ListBucket, Amazon S3 denies a missing key too. No other request distinguishes that from a policy on this object.
+		return fmt.Errorf("%w; expected the permissions s3:GetObject on every object and s3:ListBucket on the bucket", err)
+	}
+	if code != "NoSuchKey" && (b.directory == "" || gcerrors.Code(err) != gcerrors.NotFound) {
 		return newOutageError(err)
 	}
 	if err := b.directory.checkExists(); err != nil {

@@ -91,7 +91,7 @@ func (b *Bucket) CheckPrefix(ctx context.Context, nodes []config.Node) error {
 }
 
 // checkHasObjects returns an error unless an S3 bucket has an object below the prefix. One without may be that of another server or tenant.
-// The probe needs no s3:ListBucket, but an earlier release has written none.
+// An earlier release has written no probe.
 func (b *Bucket) checkHasObjects(ctx context.Context) error {
 	if b.hasObjects.Load() {
 		return nil

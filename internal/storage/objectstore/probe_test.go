@@ -1,12 +1,10 @@
 package objectstore
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"os"
-	"sync"
-	"sync/atomic"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,40 +12,32 @@ import (
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
-func TestDeniedReadOfAMissingKeyIsNoOutage(t *testing.T) {
-	var objects sync.Map
-	var deniesAll atomic.Bool
-	url := startMockStore(t, func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodPut {
-			body, _ := io.ReadAll(request.Body)
-			objects.Store(request.URL.Path, body)
-		} else if body, found := objects.Load(request.URL.Path); found && !deniesAll.Load() {
-			_, _ = writer.Write(body.([]byte))
-		} else {
-			writer.WriteHeader(http.StatusForbidden)
-			_, _ = io.WriteString(writer, "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>")
+// The probe is readable, and a policy denies the object testName.
+func TestDeniedObjectNeverCountsAsMissing(t *testing.T) {
+	denyRequest := newFixedHandler(http.StatusForbidden, "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>")
+	for _, mayListBucket := range []bool{true, false} {
+		bucket := openBucket(t, startMockStore(t, func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.Method == http.MethodPut || strings.HasSuffix(request.URL.Path, probeName):
+				_, _ = io.Copy(io.Discard, request.Body)
+			case strings.HasSuffix(request.URL.Path, testName) || !mayListBucket:
+				denyRequest(writer, request)
+			default:
+				newFixedHandler(http.StatusNotFound, "<Error><Code>NoSuchKey</Code></Error>")(writer, request)
+			}
+		}), testKey)
+		for _, bucket.NodeName = range []string{"", "us-1"} {
+			_, err := bucket.GetRange(t.Context(), testName, 0, archive.PageSize)
+			requireOutageError(t, err)
+			require.ErrorContains(t, err, "s3:GetObject")
+			requireOutageError(t, bucket.DeleteObject(t.Context(), testName))
+
+			if _, err = bucket.GetRange(t.Context(), "missing", 0, archive.PageSize); mayListBucket {
+				require.ErrorIs(t, err, os.ErrNotExist)
+			} else {
+				requireOutageError(t, err)
+				require.ErrorContains(t, err, "s3:ListBucket")
+			}
 		}
-	})
-	bucket := openBucket(t, url, testKey)
-	putRandomObject(t, bucket, 1)
-	_, err := bucket.GetRange(t.Context(), "missing", 0, archive.PageSize)
-	require.ErrorIs(t, err, os.ErrNotExist)
-
-	deniesAll.Store(true)
-	_, err = bucket.GetRange(t.Context(), testName, 0, archive.PageSize)
-	require.ErrorContains(t, err, "s3:ListBucket")
-	require.NotErrorIs(t, err, os.ErrNotExist)
-
-	// The bucket loses its probe too. Only a node writes that again, and not at every read.
-	deniesAll.Store(false)
-	for _, step := range []struct {
-		nodeName  string
-		isMissing bool
-	}{{"", false}, {"us-1", true}, {"us-1", false}} {
-		objects.Clear()
-		bucket.NodeName = step.nodeName
-		_, err = bucket.GetRange(t.Context(), testName, 0, archive.PageSize)
-		require.Error(t, err)
-		require.Equal(t, step.isMissing, errors.Is(err, os.ErrNotExist), "%+v: %v", step, err)
 	}
 }
