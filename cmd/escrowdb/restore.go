@@ -16,6 +16,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/credentials"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/operator/admin"
+	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/operator/provision"
 	"woodhaven.example/escrowdb/internal/operator/replay"
 	"woodhaven.example/escrowdb/internal/testtools/devcluster"
@@ -108,6 +109,7 @@ func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []strin
 	if r.Sources, err = r.keys.openSources(r.Cluster, r.sourcePaths); err != nil {
 		return err
 	}
+	r.Warnings = append(r.Warnings, backup.ListPartialSalvages(r.Sources)...)
 	if !r.replaysAll {
 		r.ReadObject = r.keys.newObjectReader(ctx, r.Cluster)
 	}

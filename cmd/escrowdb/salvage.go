@@ -51,6 +51,8 @@ func newSalvageCommand() *cobra.Command {
 			switch {
 			case errors.Is(err, replica.ErrNodeUnknown):
 				return fmt.Errorf("%w; pass --name", err)
+			case isAvoidableLoss(err):
+				return fmt.Errorf("%w\nnothing is copied: fix that cause, and repeat the salvage", err)
 			case err != nil && size > 0:
 				return fmt.Errorf("%w\nthe %d intact bytes are copied: pass --from %s to escrowdb restore", err, size, arguments[1])
 			case errors.Is(err, fs.ErrNotExist):
@@ -104,25 +106,30 @@ func (s *salvageCommand) salvageInPlace(ctx context.Context, cluster *config.Clu
 func isAvoidableLoss(err error) bool {
 	causes := []error{
 		syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, fs.ErrPermission, version.ErrUnsupported,
+		backup.ErrOutputFailed, node.ErrCopyFailed,
 	}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) ||
 		errors.Is(err, replica.ErrWrongDisk) && !errors.Is(err, replica.ErrFencedDisk)
 }
 
-// salvageDisk returns the number of bytes that it copied, also after an error.
+// salvageDisk returns the number of bytes that it copied, also after an error. It deletes them if isAvoidableLoss accepts that.
 func (s *salvageCommand) salvageDisk(ctx context.Context, cluster *config.Cluster, name, dataDirectory, archiveDirectory string,
 ) (size uint64, err error) {
 	err = node.UseStoppedDisk(dataDirectory, filepath.Dir(filepath.Clean(archiveDirectory)), func(disk storage.FS) error {
 		archive, err := backup.Open(archiveDirectory, cluster, true)
 		if err != nil {
-			return err
+			return backup.NewOutputError(err)
 		}
 		defer archive.Close()
 		if err := s.keys.encryptArchive(archive, cluster, false, s.logger); err != nil {
-			return err
+			return backup.NewOutputError(err)
 		}
 		initialSize := archive.GetSize()
-		err = errors.Join(storeArchiveConfiguration(archive, cluster), archive.Salvage(disk, cluster, name, s.keys.newObjectReader(ctx, cluster), s.copiesAll))
+		err = errors.Join(backup.NewOutputError(storeArchiveConfiguration(archive, cluster)),
+			archive.Salvage(disk, cluster, name, s.keys.newObjectReader(ctx, cluster), s.copiesAll))
+		if isAvoidableLoss(err) && initialSize == 0 {
+			return errors.Join(err, archive.DeleteFiles())
+		}
 		size = archive.GetSize() - initialSize
 		return err
 	})

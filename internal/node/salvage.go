@@ -13,6 +13,9 @@ import (
 	"woodhaven.example/escrowdb/internal/storage"
 )
 
+// ErrCopyFailed is an error of UseStoppedDisk that no unreadable block causes.
+var ErrCopyFailed = errors.New("cannot copy the read-only disk")
+
 // UseStoppedDisk calls use with an existing data directory, and keeps its node from running meanwhile. If the file system is read-only, use
 // gets a temporary copy in scratchDirectory, since a salvage may rebuild derived files.
 func UseStoppedDisk(dataDirectory, scratchDirectory string, use func(disk storage.FS) error) (err error) {
@@ -25,16 +28,16 @@ func UseStoppedDisk(dataDirectory, scratchDirectory string, use func(disk storag
 		return useDisk(dataDirectory, use)
 	}
 	if err := os.MkdirAll(scratchDirectory, 0o700); err != nil {
-		return err
+		return fmt.Errorf("%w %s: %w", ErrCopyFailed, dataDirectory, err)
 	}
 	copyDirectory, err := os.MkdirTemp(scratchDirectory, ".read-only-disk-")
 	if err != nil {
-		return err
+		return fmt.Errorf("%w %s: %w", ErrCopyFailed, dataDirectory, err)
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(copyDirectory)) }()
 	for _, entry := range entries {
 		if err := copyReadableBlocks(filepath.Join(dataDirectory, entry.Name()), filepath.Join(copyDirectory, entry.Name())); err != nil {
-			return fmt.Errorf("copy the read-only disk %s: %w", dataDirectory, err)
+			return fmt.Errorf("%w %s: %w", ErrCopyFailed, dataDirectory, err)
 		}
 	}
 	return useDisk(copyDirectory, use)

@@ -166,6 +166,9 @@ func (o *Operator) checkRestoredStreams(ctx context.Context, archive *backup.Arc
 // Backup extends archive until it contains a cut with every write that the region confirmed before the call. It calls storeConfiguration
 // before the manifest names a new restore, which a restore from archive needs in its configuration.
 func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region int, storeConfiguration func() error) error {
+	if err := archive.CheckCutWithoutChecksum(); err != nil {
+		return err
+	}
 	if err := o.checkRestoredStreams(ctx, archive, region); err != nil {
 		return err
 	}

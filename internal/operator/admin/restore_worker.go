@@ -132,6 +132,7 @@ func (w *RestoreWorker) startSession(ctx context.Context, job *restoreJob) (inve
 	w.Logger.Printf("A restore has started. This node builds the shards %v.", session.Archive.LocalShards)
 	inventory.Configuration = encodedCluster{w.Cluster}
 	session.salvaged, inventory.Warnings, err = w.SalvageDisk(job.Cluster.Cluster, filepath.Join(w.getWorkDirectory(), ".salvaged"), !job.UsesRestorePoints)
+	inventory.Warnings = append(inventory.Warnings, backup.ListPartialSalvages(w.Sources)...)
 	session.localSources = slices.Concat(w.Sources, session.salvaged)
 	for index, source := range session.localSources {
 		inventory.Sources = append(inventory.Sources,

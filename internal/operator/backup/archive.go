@@ -45,6 +45,8 @@ type Archive struct {
 	shards             ids.ShardMap
 	// storedShardCount is 0 unless the archive predates a split. The files of each shard are then those of its ancestor.
 	storedShardCount int
+	// hasChecksum means that the manifest had one at Open.
+	hasChecksum bool
 	// key is nil unless the archive is encrypted.
 	key []byte
 	// readRemotely is nil unless the files are on another machine.
@@ -65,6 +67,8 @@ type Manifest struct {
 	// Both are set in a salvaged archive: the disk's region, and the shards on which its stream has the records of the whole Raft log.
 	Region         int   `json:"region,omitempty"`
 	CompleteShards []int `json:"complete_shards,omitempty"`
+	// IsPartial marks a salvage that has failed to read a part of its disk, or has not finished. It needs version.V7.
+	IsPartial bool `json:"is_partial,omitempty"`
 	// Restores has, for each origin of which it is known, the last restore of the history that the streams belong to.
 	Restores map[int]RestoreIdentity `json:"restores,omitempty"`
 	Shards   []ShardManifest         `json:"shards"`
@@ -195,6 +199,7 @@ func (a *Archive) decodeManifest(content []byte) error {
 	if err := json.Unmarshal(content, &stored); err != nil || stored.Checksum == nil {
 		return err
 	}
+	a.hasChecksum = true
 	checksum, err := a.computeChecksum()
 	if err == nil && checksum != *stored.Checksum {
 		err = fmt.Errorf("%s is damaged: its checksum is %d, expected %d; use another copy", manifestName, checksum, *stored.Checksum)
@@ -273,7 +278,7 @@ func (a *Archive) Extend(shard, origin int, source Source) (err error) {
 			return err
 		}
 	}
-	file, err := a.openStream(shard, origin, true)
+	file, err := a.openOutputStream(shard, origin)
 	if err != nil {
 		return err
 	}

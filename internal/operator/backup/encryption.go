@@ -25,6 +25,32 @@ type syncedFile struct{ *os.File }
 
 func (f syncedFile) Close() error { return errors.Join(f.Sync(), f.File.Close()) }
 
+// ErrOutputFailed marks the failure of a write to an archive, which says nothing about the source of the data.
+var ErrOutputFailed = errors.New("cannot write the output")
+
+// NewOutputError returns nil if cause is nil.
+func NewOutputError(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrOutputFailed, cause)
+}
+
+// outputFile wraps the errors of its writes in ErrOutputFailed.
+type outputFile struct{ streamFile }
+
+func (f outputFile) WriteAt(data []byte, offset int64) (int, error) {
+	count, err := f.streamFile.WriteAt(data, offset)
+	return count, NewOutputError(err)
+}
+
+func (f outputFile) Close() error { return NewOutputError(f.streamFile.Close()) }
+
+func (a *Archive) openOutputStream(shard, origin int) (outputFile, error) {
+	file, err := a.openStream(shard, origin, true)
+	return outputFile{file}, NewOutputError(err)
+}
+
 // encryptedFile stores each range of chunkSize bytes in a file of its own, which it replaces atomically. An access must lie
 // within one such range, except for a write.
 type encryptedFile struct {

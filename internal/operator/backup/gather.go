@@ -146,6 +146,11 @@ func (g *Gatherer) isTrimming() bool {
 // GatherStreams makes one pass over the streams of Archive.LocalShards.
 func (g *Gatherer) GatherStreams() ([]GatheredShard, error) {
 	if g.shards == nil {
+		if g.isTrimming() {
+			if err := g.Sources[0].checkCut(); err != nil {
+				return nil, err
+			}
+		}
 		for _, shard := range g.Archive.Shards {
 			g.shards = append(g.shards, shardGathering{fetched: slices.Clone(shard.Streams), tailLimits: map[int]TailLimit{}})
 		}

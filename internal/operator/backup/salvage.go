@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/core/restorepoint"
 	"woodhaven.example/escrowdb/internal/core/stream"
@@ -21,13 +25,16 @@ type Fragment struct {
 }
 
 // Salvage fills an empty archive with all that is intact of the streams on the disk of a stopped node. The error names the
-// rest, and the archive is usable with it.
+// rest, and the archive is usable with it, unless it wraps ErrOutputFailed.
 //
 // It reads deleted history through read, which may be nil. Unless copiesAll is set, it omits the part that a restore point has. nodeName is that
 // of replica.SalvageShards.
 func (a *Archive) Salvage(disk storage.FS, cluster *config.Cluster, nodeName string, read ObjectReader, copiesAll bool) error {
 	if a.GetSize() > 0 {
 		return fmt.Errorf("archive %s is not empty", a.Directory)
+	}
+	if err := a.saveSalvage(true); err != nil {
+		return err
 	}
 	err := replica.SalvageShards(disk, cluster, nodeName, read.NewCache, func(shard replica.SalvagedShard) (err error) {
 		manifest := &a.Shards[shard.Shard]
@@ -58,7 +65,34 @@ func (a *Archive) Salvage(disk storage.FS, cluster *config.Cluster, nodeName str
 		}
 		return err
 	})
-	return errors.Join(err, a.Save())
+	return errors.Join(err, a.saveSalvage(err != nil))
+}
+
+func (a *Archive) saveSalvage(isPartial bool) error {
+	a.IsPartial = isPartial && a.FormatVersion >= version.V7
+	return NewOutputError(a.Save())
+}
+
+// DeleteFiles empties the directory of a salvage. It starts with the manifest, without which no restore accepts the rest.
+func (a *Archive) DeleteFiles() error {
+	entries, listErr := os.ReadDir(a.Directory)
+	err := errors.Join(listErr, os.Remove(filepath.Join(a.Directory, manifestName)), os.RemoveAll(a.GetConfigPath()))
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), "shard-") {
+			err = errors.Join(err, os.Remove(filepath.Join(a.Directory, entry.Name())))
+		}
+	}
+	return err
+}
+
+// ListPartialSalvages returns a warning for each of sources that has IsPartial.
+func ListPartialSalvages(sources []*Archive) (warnings []string) {
+	for _, source := range sources {
+		if source.IsPartial {
+			warnings = append(warnings, fmt.Sprintf("%s lacks a part of its disk, since that salvage failed or was interrupted", source.Directory))
+		}
+	}
+	return warnings
 }
 
 // getCopiedEnd returns the end of a stream or of its last fragment.
@@ -108,7 +142,7 @@ func readBeforeDamage(shard replica.SalvagedShard, origin int, offset uint64) ([
 
 // copyFragments stores the intact bytes of source from start on. It returns the number of damaged ones, and the error of the first.
 func (a *Archive) copyFragments(shard, origin int, start uint64, source Source) (lostSize uint64, damage, err error) {
-	file, err := a.openStream(shard, origin, true)
+	file, err := a.openOutputStream(shard, origin)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -44,6 +44,7 @@ func (r salvageRun) salvageDisk(disk *memfs.FS) (*backup.Archive, error) {
 	archive := r.openArchive()
 	err := archive.Salvage(disk, r.cluster, r.servers[0].name, r.getObjectReader(), false)
 	require.NoError(r.t, archive.Verify())
+	require.Equal(r.t, err != nil, len(backup.ListPartialSalvages([]*backup.Archive{archive})) > 0, "warning after the error %v", err)
 	return archive, err
 }
 
