@@ -108,8 +108,12 @@ const (
 	Operation_RESERVE Operation = 91
 	// account, terms.related_id (the transaction), terms.reservation.id.
 	Operation_RELEASE_RESERVATION Operation = 92
-	// account (the first payer), terms.reservation.id; returns reservation if a decision may still use it.
+	// account (the first payer), terms.reservation.id; returns reservation if a decision may still use it, and otherwise credit_offset if
+	// terms.reservation.payer_id is set.
 	Operation_CHECK_RESERVATION Operation = 93
+	// account, terms.reservation.history_mark, terms.reservation.age_ms; returns in reservation.amount an upper bound of the available balance at
+	// every instant from that mark to the call, and reservation.rights_unreachable if that omits a region. Cluster version 7.
+	Operation_BOUND_BALANCE Operation = 142
 	// account; returns payee with its closure, linearizably. Cluster version 6.
 	Operation_RESOLVE_SUCCESSOR Operation = 121
 )
@@ -159,6 +163,7 @@ var (
 		91:  "RESERVE",
 		92:  "RELEASE_RESERVATION",
 		93:  "CHECK_RESERVATION",
+		142: "BOUND_BALANCE",
 		121: "RESOLVE_SUCCESSOR",
 	}
 	Operation_value = map[string]int32{
@@ -204,6 +209,7 @@ var (
 		"RESERVE":             91,
 		"RELEASE_RESERVATION": 92,
 		"CHECK_RESERVATION":   93,
+		"BOUND_BALANCE":       142,
 		"RESOLVE_SUCCESSOR":   121,
 	}
 )
@@ -1187,7 +1193,10 @@ type Reservation struct {
 	MinimumAmount int64                  `protobuf:"varint,3,opt,name=minimum_amount,json=minimumAmount,proto3" json:"minimum_amount,omitempty"`
 	IsInEffect    bool                   `protobuf:"varint,4,opt,name=is_in_effect,json=isInEffect,proto3" json:"is_in_effect,omitempty"`
 	// How long ago the transaction arrived at its decider. The wait for unreachable regions counts from then.
-	AgeMs         uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// These two need cluster version 7.
+	PayerId       string       `protobuf:"bytes,6,opt,name=payer_id,json=payerId,proto3" json:"payer_id,omitempty"`
+	HistoryMark   *HistoryMark `protobuf:"bytes,7,opt,name=history_mark,json=historyMark,proto3" json:"history_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1257,6 +1266,73 @@ func (x *Reservation) GetAgeMs() uint32 {
 	return 0
 }
 
+func (x *Reservation) GetPayerId() string {
+	if x != nil {
+		return x.PayerId
+	}
+	return ""
+}
+
+func (x *Reservation) GetHistoryMark() *HistoryMark {
+	if x != nil {
+		return x.HistoryMark
+	}
+	return nil
+}
+
+// HistoryMark is the length of a shard's applied history, which is the same on all its replicas.
+type HistoryMark struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ArrivalCount   uint64                 `protobuf:"varint,1,opt,name=arrival_count,json=arrivalCount,proto3" json:"arrival_count,omitempty"`
+	NetChangeCount uint64                 `protobuf:"varint,2,opt,name=net_change_count,json=netChangeCount,proto3" json:"net_change_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HistoryMark) Reset() {
+	*x = HistoryMark{}
+	mi := &file_internal_wire_request_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryMark) ProtoMessage() {}
+
+func (x *HistoryMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryMark.ProtoReflect.Descriptor instead.
+func (*HistoryMark) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HistoryMark) GetArrivalCount() uint64 {
+	if x != nil {
+		return x.ArrivalCount
+	}
+	return 0
+}
+
+func (x *HistoryMark) GetNetChangeCount() uint64 {
+	if x != nil {
+		return x.NetChangeCount
+	}
+	return 0
+}
+
 // ReservationOutcome mirrors ledger.ReservationResult.
 type ReservationOutcome struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1264,14 +1340,16 @@ type ReservationOutcome struct {
 	RightsUnreachable bool                   `protobuf:"varint,2,opt,name=rights_unreachable,json=rightsUnreachable,proto3" json:"rights_unreachable,omitempty"`
 	AmountLimit       []byte                 `protobuf:"bytes,3,opt,name=amount_limit,json=amountLimit,proto3" json:"amount_limit,omitempty"`
 	// The decision must be dated after it.
-	Clock         uint64 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock uint64 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`
+	// Set unless the whole amount is reserved. Cluster version 7.
+	HistoryMark   *HistoryMark `protobuf:"bytes,5,opt,name=history_mark,json=historyMark,proto3" json:"history_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReservationOutcome) Reset() {
 	*x = ReservationOutcome{}
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1361,7 @@ func (x *ReservationOutcome) String() string {
 func (*ReservationOutcome) ProtoMessage() {}
 
 func (x *ReservationOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1374,7 @@ func (x *ReservationOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationOutcome.ProtoReflect.Descriptor instead.
 func (*ReservationOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReservationOutcome) GetAmount() int64 {
@@ -1327,6 +1405,13 @@ func (x *ReservationOutcome) GetClock() uint64 {
 	return 0
 }
 
+func (x *ReservationOutcome) GetHistoryMark() *HistoryMark {
+	if x != nil {
+		return x.HistoryMark
+	}
+	return nil
+}
+
 // StatementQuery mirrors listing.StatementQuery. The first page has only start and end, where 0 means now.
 type StatementQuery struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1346,7 +1431,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1443,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1456,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatementQuery) GetStart() uint64 {
@@ -1449,7 +1534,7 @@ type StatementPage struct {
 
 func (x *StatementPage) Reset() {
 	*x = StatementPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1546,7 @@ func (x *StatementPage) String() string {
 func (*StatementPage) ProtoMessage() {}
 
 func (x *StatementPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1559,7 @@ func (x *StatementPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPage.ProtoReflect.Descriptor instead.
 func (*StatementPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatementPage) GetStatement() *v1.Statement {
@@ -1503,7 +1588,7 @@ type CutOff struct {
 
 func (x *CutOff) Reset() {
 	*x = CutOff{}
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1600,7 @@ func (x *CutOff) String() string {
 func (*CutOff) ProtoMessage() {}
 
 func (x *CutOff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1613,7 @@ func (x *CutOff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
 func (*CutOff) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CutOff) GetTimestamp() uint64 {
@@ -1561,7 +1646,7 @@ type ListingPosition struct {
 
 func (x *ListingPosition) Reset() {
 	*x = ListingPosition{}
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1658,7 @@ func (x *ListingPosition) String() string {
 func (*ListingPosition) ProtoMessage() {}
 
 func (x *ListingPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1671,7 @@ func (x *ListingPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPosition.ProtoReflect.Descriptor instead.
 func (*ListingPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListingPosition) GetArrivalCount() uint64 {
@@ -1636,7 +1721,7 @@ type ListingPage struct {
 
 func (x *ListingPage) Reset() {
 	*x = ListingPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1733,7 @@ func (x *ListingPage) String() string {
 func (*ListingPage) ProtoMessage() {}
 
 func (x *ListingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1746,7 @@ func (x *ListingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPage.ProtoReflect.Descriptor instead.
 func (*ListingPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListingPage) GetHolds() []*v1.Hold {
@@ -1696,7 +1781,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1793,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1806,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Partition) GetIndex() uint32 {
@@ -1750,7 +1835,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1847,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1860,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccountRange) GetFirstHash() uint64 {
@@ -1814,7 +1899,7 @@ type AccountListing struct {
 
 func (x *AccountListing) Reset() {
 	*x = AccountListing{}
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1911,7 @@ func (x *AccountListing) String() string {
 func (*AccountListing) ProtoMessage() {}
 
 func (x *AccountListing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1924,7 @@ func (x *AccountListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountListing.ProtoReflect.Descriptor instead.
 func (*AccountListing) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccountListing) GetCutOff() *CutOff {
@@ -1888,7 +1973,7 @@ type AccountPage struct {
 
 func (x *AccountPage) Reset() {
 	*x = AccountPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1985,7 @@ func (x *AccountPage) String() string {
 func (*AccountPage) ProtoMessage() {}
 
 func (x *AccountPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1998,7 @@ func (x *AccountPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPage.ProtoReflect.Descriptor instead.
 func (*AccountPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AccountPage) GetAccounts() []byte {
@@ -1978,7 +2063,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[17]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2075,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[17]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2088,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FeedPage) GetPayments() [][]byte {
@@ -2102,6 +2187,8 @@ type Response struct {
 	Listing          *ListingPage            `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	AccountPage      *AccountPage            `protobuf:"bytes,140,opt,name=account_page,json=accountPage,proto3" json:"account_page,omitempty"`
 	Reservation      *ReservationOutcome     `protobuf:"bytes,92,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// The committed end of the credit stream to the shard of Reservation.payer_id. Cluster version 7.
+	CreditOffset *uint64 `protobuf:"varint,141,opt,name=credit_offset,json=creditOffset,proto3,oneof" json:"credit_offset,omitempty"`
 	// With NOT_FOUND: the account that does not exist, if that is the cause.
 	MissingAccount string `protobuf:"bytes,91,opt,name=missing_account,json=missingAccount,proto3" json:"missing_account,omitempty"`
 	// Set by the router for its own node, for a sample of the clients' requests. The driver and the server complete it.
@@ -2118,7 +2205,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_request_proto_msgTypes[18]
+	mi := &file_internal_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2217,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[18]
+	mi := &file_internal_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2230,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Response) GetCode() Code {
@@ -2419,6 +2506,13 @@ func (x *Response) GetReservation() *ReservationOutcome {
 	return nil
 }
 
+func (x *Response) GetCreditOffset() uint64 {
+	if x != nil && x.CreditOffset != nil {
+		return *x.CreditOffset
+	}
+	return 0
+}
+
 func (x *Response) GetMissingAccount() string {
 	if x != nil {
 		return x.MissingAccount
@@ -2476,7 +2570,7 @@ type AccountState struct {
 
 func (x *AccountState) Reset() {
 	*x = AccountState{}
-	mi := &file_internal_wire_request_proto_msgTypes[19]
+	mi := &file_internal_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2582,7 @@ func (x *AccountState) String() string {
 func (*AccountState) ProtoMessage() {}
 
 func (x *AccountState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[19]
+	mi := &file_internal_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2595,7 @@ func (x *AccountState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountState.ProtoReflect.Descriptor instead.
 func (*AccountState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AccountState) GetId() string {
@@ -2603,7 +2697,7 @@ type ResolvedPayee struct {
 
 func (x *ResolvedPayee) Reset() {
 	*x = ResolvedPayee{}
-	mi := &file_internal_wire_request_proto_msgTypes[20]
+	mi := &file_internal_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2709,7 @@ func (x *ResolvedPayee) String() string {
 func (*ResolvedPayee) ProtoMessage() {}
 
 func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[20]
+	mi := &file_internal_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2722,7 @@ func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvedPayee.ProtoReflect.Descriptor instead.
 func (*ResolvedPayee) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResolvedPayee) GetKey() uint32 {
@@ -2696,7 +2790,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_wire_request_proto_msgTypes[21]
+	mi := &file_internal_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2802,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[21]
+	mi := &file_internal_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2815,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Position) GetCutNumber() uint64 {
@@ -2819,7 +2913,7 @@ type CurrencySums struct {
 
 func (x *CurrencySums) Reset() {
 	*x = CurrencySums{}
-	mi := &file_internal_wire_request_proto_msgTypes[22]
+	mi := &file_internal_wire_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2925,7 @@ func (x *CurrencySums) String() string {
 func (*CurrencySums) ProtoMessage() {}
 
 func (x *CurrencySums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[22]
+	mi := &file_internal_wire_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2938,7 @@ func (x *CurrencySums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencySums.ProtoReflect.Descriptor instead.
 func (*CurrencySums) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CurrencySums) GetCurrency() string {
@@ -2883,7 +2977,7 @@ type ShardAudit struct {
 
 func (x *ShardAudit) Reset() {
 	*x = ShardAudit{}
-	mi := &file_internal_wire_request_proto_msgTypes[23]
+	mi := &file_internal_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +2989,7 @@ func (x *ShardAudit) String() string {
 func (*ShardAudit) ProtoMessage() {}
 
 func (x *ShardAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[23]
+	mi := &file_internal_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3002,7 @@ func (x *ShardAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAudit.ProtoReflect.Descriptor instead.
 func (*ShardAudit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardAudit) GetTotals() []*CurrencySums {
@@ -2975,7 +3069,7 @@ type KeyQuery struct {
 
 func (x *KeyQuery) Reset() {
 	*x = KeyQuery{}
-	mi := &file_internal_wire_request_proto_msgTypes[24]
+	mi := &file_internal_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3081,7 @@ func (x *KeyQuery) String() string {
 func (*KeyQuery) ProtoMessage() {}
 
 func (x *KeyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[24]
+	mi := &file_internal_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3094,7 @@ func (x *KeyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyQuery.ProtoReflect.Descriptor instead.
 func (*KeyQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeyQuery) GetOrigin() uint32 {
@@ -3077,7 +3171,7 @@ type FoundPosting struct {
 
 func (x *FoundPosting) Reset() {
 	*x = FoundPosting{}
-	mi := &file_internal_wire_request_proto_msgTypes[25]
+	mi := &file_internal_wire_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3183,7 @@ func (x *FoundPosting) String() string {
 func (*FoundPosting) ProtoMessage() {}
 
 func (x *FoundPosting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[25]
+	mi := &file_internal_wire_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3196,7 @@ func (x *FoundPosting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundPosting.ProtoReflect.Descriptor instead.
 func (*FoundPosting) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FoundPosting) GetOffset() uint64 {
@@ -3224,7 +3318,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12%\n" +
 	"\x0ecandidate_mask\x18\x03 \x01(\rR\rcandidateMask\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\x9c\x01\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xf6\x01\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -3232,12 +3326,18 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0eminimum_amount\x18\x03 \x01(\x03R\rminimumAmount\x12 \n" +
 	"\fis_in_effect\x18\x04 \x01(\bR\n" +
 	"isInEffect\x12\x15\n" +
-	"\x06age_ms\x18\x05 \x01(\rR\x05ageMs\"\x94\x01\n" +
+	"\x06age_ms\x18\x05 \x01(\rR\x05ageMs\x12\x19\n" +
+	"\bpayer_id\x18\x06 \x01(\tR\apayerId\x12=\n" +
+	"\fhistory_mark\x18\a \x01(\v2\x1a.escrowdb.wire.HistoryMarkR\vhistoryMark\"\\\n" +
+	"\vHistoryMark\x12#\n" +
+	"\rarrival_count\x18\x01 \x01(\x04R\farrivalCount\x12(\n" +
+	"\x10net_change_count\x18\x02 \x01(\x04R\x0enetChangeCount\"\xd3\x01\n" +
 	"\x12ReservationOutcome\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12-\n" +
 	"\x12rights_unreachable\x18\x02 \x01(\bR\x11rightsUnreachable\x12!\n" +
 	"\famount_limit\x18\x03 \x01(\fR\vamountLimit\x12\x14\n" +
-	"\x05clock\x18\x04 \x01(\x06R\x05clock\"\xe8\x02\n" +
+	"\x05clock\x18\x04 \x01(\x06R\x05clock\x12=\n" +
+	"\fhistory_mark\x18\x05 \x01(\v2\x1a.escrowdb.wire.HistoryMarkR\vhistoryMark\"\xe8\x02\n" +
 	"\x0eStatementQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +
@@ -3292,7 +3392,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
 	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\x12'\n" +
 	"\x0ffinal_timestamp\x18\x05 \x01(\x06R\x0efinalTimestamp\x12'\n" +
-	"\x0frestore_lineage\x18\x06 \x03(\x06R\x0erestoreLineage\"\xc5\x11\n" +
+	"\x0frestore_lineage\x18\x06 \x03(\x06R\x0erestoreLineage\"\x82\x12\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -3336,7 +3436,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x11late_restrictions\x18y \x01(\v2 .escrowdb.v1.LateRestrictionListR\x10lateRestrictions\x124\n" +
 	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12>\n" +
 	"\faccount_page\x18\x8c\x01 \x01(\v2\x1a.escrowdb.wire.AccountPageR\vaccountPage\x12C\n" +
-	"\vreservation\x18\\ \x01(\v2!.escrowdb.wire.ReservationOutcomeR\vreservation\x12'\n" +
+	"\vreservation\x18\\ \x01(\v2!.escrowdb.wire.ReservationOutcomeR\vreservation\x12)\n" +
+	"\rcredit_offset\x18\x8d\x01 \x01(\x04H\x05R\fcreditOffset\x88\x01\x01\x12'\n" +
 	"\x0fmissing_account\x18[ \x01(\tR\x0emissingAccount\x12+\n" +
 	"\x06timing\x18o \x01(\v2\x13.escrowdb.v1.TimingR\x06timing\x12\x1d\n" +
 	"\n" +
@@ -3348,7 +3449,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x11_is_hold_releasedB\x13\n" +
 	"\x11_payment_checksumB\x0e\n" +
 	"\f_account_keyB\x12\n" +
-	"\x10_forwarded_countJ\x04\bM\x10N\"\xa1\x03\n" +
+	"\x10_forwarded_countB\x10\n" +
+	"\x0e_credit_offsetJ\x04\bM\x10N\"\xa1\x03\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -3417,7 +3519,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"_wide_hash\">\n" +
 	"\fFoundPosting\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record*\xce\x05\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record*\xe2\x05\n" +
 	"\tOperation\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\v\n" +
@@ -3465,7 +3567,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0eAWAIT_COVERAGE\x10Z\x12\v\n" +
 	"\aRESERVE\x10[\x12\x17\n" +
 	"\x13RELEASE_RESERVATION\x10\\\x12\x15\n" +
-	"\x11CHECK_RESERVATION\x10]\x12\x15\n" +
+	"\x11CHECK_RESERVATION\x10]\x12\x12\n" +
+	"\rBOUND_BALANCE\x10\x8e\x01\x12\x15\n" +
 	"\x11RESOLVE_SUCCESSOR\x10y*\x84\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
@@ -3493,7 +3596,7 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),                 // 0: escrowdb.wire.Operation
 	(Code)(0),                      // 1: escrowdb.wire.Code
@@ -3504,125 +3607,128 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*Terms)(nil),                  // 6: escrowdb.wire.Terms
 	(*CoverageQuery)(nil),          // 7: escrowdb.wire.CoverageQuery
 	(*Reservation)(nil),            // 8: escrowdb.wire.Reservation
-	(*ReservationOutcome)(nil),     // 9: escrowdb.wire.ReservationOutcome
-	(*StatementQuery)(nil),         // 10: escrowdb.wire.StatementQuery
-	(*StatementPage)(nil),          // 11: escrowdb.wire.StatementPage
-	(*CutOff)(nil),                 // 12: escrowdb.wire.CutOff
-	(*ListingPosition)(nil),        // 13: escrowdb.wire.ListingPosition
-	(*ListingPage)(nil),            // 14: escrowdb.wire.ListingPage
-	(*Partition)(nil),              // 15: escrowdb.wire.Partition
-	(*AccountRange)(nil),           // 16: escrowdb.wire.AccountRange
-	(*AccountListing)(nil),         // 17: escrowdb.wire.AccountListing
-	(*AccountPage)(nil),            // 18: escrowdb.wire.AccountPage
-	(*FeedPage)(nil),               // 19: escrowdb.wire.FeedPage
-	(*Response)(nil),               // 20: escrowdb.wire.Response
-	(*AccountState)(nil),           // 21: escrowdb.wire.AccountState
-	(*ResolvedPayee)(nil),          // 22: escrowdb.wire.ResolvedPayee
-	(*Position)(nil),               // 23: escrowdb.wire.Position
-	(*CurrencySums)(nil),           // 24: escrowdb.wire.CurrencySums
-	(*ShardAudit)(nil),             // 25: escrowdb.wire.ShardAudit
-	(*KeyQuery)(nil),               // 26: escrowdb.wire.KeyQuery
-	(*FoundPosting)(nil),           // 27: escrowdb.wire.FoundPosting
-	nil,                            // 28: escrowdb.wire.Replay.ReturningAmountsEntry
-	(*v1.Payee)(nil),               // 29: escrowdb.v1.Payee
-	(*v1.ReadStreamRequest)(nil),   // 30: escrowdb.v1.ReadStreamRequest
-	(v1.Reason)(0),                 // 31: escrowdb.v1.Reason
-	(*v1.AdjustedHold)(nil),        // 32: escrowdb.v1.AdjustedHold
-	(*v1.HoldSettlement)(nil),      // 33: escrowdb.v1.HoldSettlement
-	(*v1.ReplayedRegions)(nil),     // 34: escrowdb.v1.ReplayedRegions
-	(*v1.ShareForwarding)(nil),     // 35: escrowdb.v1.ShareForwarding
-	(*v1.Transaction)(nil),         // 36: escrowdb.v1.Transaction
-	(*timestamppb.Timestamp)(nil),  // 37: google.protobuf.Timestamp
-	(*v1.Statement)(nil),           // 38: escrowdb.v1.Statement
-	(*v1.Hold)(nil),                // 39: escrowdb.v1.Hold
-	(*v1.Payment)(nil),             // 40: escrowdb.v1.Payment
-	(*v1.Entry)(nil),               // 41: escrowdb.v1.Entry
-	(*v1.Audit)(nil),               // 42: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),          // 43: escrowdb.v1.NodeStatus
-	(*v1.RegionProgress)(nil),      // 44: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil),  // 45: escrowdb.v1.ReadStreamResponse
-	(v1.ReplayOutcome)(0),          // 46: escrowdb.v1.ReplayOutcome
-	(*v1.PeriodDigestList)(nil),    // 47: escrowdb.v1.PeriodDigestList
-	(*v1.UnpaidAdvanceList)(nil),   // 48: escrowdb.v1.UnpaidAdvanceList
-	(*v1.LateRestrictionList)(nil), // 49: escrowdb.v1.LateRestrictionList
-	(*v1.Timing)(nil),              // 50: escrowdb.v1.Timing
-	(*v1.ErrorDetails)(nil),        // 51: escrowdb.v1.ErrorDetails
-	(*v1.Freeze)(nil),              // 52: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),       // 53: escrowdb.v1.PlacementHint
-	(*v1.Closure)(nil),             // 54: escrowdb.v1.Closure
+	(*HistoryMark)(nil),            // 9: escrowdb.wire.HistoryMark
+	(*ReservationOutcome)(nil),     // 10: escrowdb.wire.ReservationOutcome
+	(*StatementQuery)(nil),         // 11: escrowdb.wire.StatementQuery
+	(*StatementPage)(nil),          // 12: escrowdb.wire.StatementPage
+	(*CutOff)(nil),                 // 13: escrowdb.wire.CutOff
+	(*ListingPosition)(nil),        // 14: escrowdb.wire.ListingPosition
+	(*ListingPage)(nil),            // 15: escrowdb.wire.ListingPage
+	(*Partition)(nil),              // 16: escrowdb.wire.Partition
+	(*AccountRange)(nil),           // 17: escrowdb.wire.AccountRange
+	(*AccountListing)(nil),         // 18: escrowdb.wire.AccountListing
+	(*AccountPage)(nil),            // 19: escrowdb.wire.AccountPage
+	(*FeedPage)(nil),               // 20: escrowdb.wire.FeedPage
+	(*Response)(nil),               // 21: escrowdb.wire.Response
+	(*AccountState)(nil),           // 22: escrowdb.wire.AccountState
+	(*ResolvedPayee)(nil),          // 23: escrowdb.wire.ResolvedPayee
+	(*Position)(nil),               // 24: escrowdb.wire.Position
+	(*CurrencySums)(nil),           // 25: escrowdb.wire.CurrencySums
+	(*ShardAudit)(nil),             // 26: escrowdb.wire.ShardAudit
+	(*KeyQuery)(nil),               // 27: escrowdb.wire.KeyQuery
+	(*FoundPosting)(nil),           // 28: escrowdb.wire.FoundPosting
+	nil,                            // 29: escrowdb.wire.Replay.ReturningAmountsEntry
+	(*v1.Payee)(nil),               // 30: escrowdb.v1.Payee
+	(*v1.ReadStreamRequest)(nil),   // 31: escrowdb.v1.ReadStreamRequest
+	(v1.Reason)(0),                 // 32: escrowdb.v1.Reason
+	(*v1.AdjustedHold)(nil),        // 33: escrowdb.v1.AdjustedHold
+	(*v1.HoldSettlement)(nil),      // 34: escrowdb.v1.HoldSettlement
+	(*v1.ReplayedRegions)(nil),     // 35: escrowdb.v1.ReplayedRegions
+	(*v1.ShareForwarding)(nil),     // 36: escrowdb.v1.ShareForwarding
+	(*v1.Transaction)(nil),         // 37: escrowdb.v1.Transaction
+	(*timestamppb.Timestamp)(nil),  // 38: google.protobuf.Timestamp
+	(*v1.Statement)(nil),           // 39: escrowdb.v1.Statement
+	(*v1.Hold)(nil),                // 40: escrowdb.v1.Hold
+	(*v1.Payment)(nil),             // 41: escrowdb.v1.Payment
+	(*v1.Entry)(nil),               // 42: escrowdb.v1.Entry
+	(*v1.Audit)(nil),               // 43: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),          // 44: escrowdb.v1.NodeStatus
+	(*v1.RegionProgress)(nil),      // 45: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil),  // 46: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),          // 47: escrowdb.v1.ReplayOutcome
+	(*v1.PeriodDigestList)(nil),    // 48: escrowdb.v1.PeriodDigestList
+	(*v1.UnpaidAdvanceList)(nil),   // 49: escrowdb.v1.UnpaidAdvanceList
+	(*v1.LateRestrictionList)(nil), // 50: escrowdb.v1.LateRestrictionList
+	(*v1.Timing)(nil),              // 51: escrowdb.v1.Timing
+	(*v1.ErrorDetails)(nil),        // 52: escrowdb.v1.ErrorDetails
+	(*v1.Freeze)(nil),              // 53: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),       // 54: escrowdb.v1.PlacementHint
+	(*v1.Closure)(nil),             // 55: escrowdb.v1.Closure
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
-	29, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
+	30, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
 	3,  // 2: escrowdb.wire.Request.session:type_name -> escrowdb.wire.SessionRead
-	23, // 3: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
+	24, // 3: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
 	6,  // 4: escrowdb.wire.Request.terms:type_name -> escrowdb.wire.Terms
-	10, // 5: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
+	11, // 5: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
 	5,  // 6: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
-	30, // 7: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
+	31, // 7: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
 	4,  // 8: escrowdb.wire.Request.replay:type_name -> escrowdb.wire.Replay
-	26, // 9: escrowdb.wire.Request.key_query:type_name -> escrowdb.wire.KeyQuery
-	12, // 10: escrowdb.wire.Request.cut_off:type_name -> escrowdb.wire.CutOff
-	13, // 11: escrowdb.wire.Request.listing:type_name -> escrowdb.wire.ListingPosition
-	17, // 12: escrowdb.wire.Request.account_listing:type_name -> escrowdb.wire.AccountListing
-	16, // 13: escrowdb.wire.Request.account_range:type_name -> escrowdb.wire.AccountRange
-	31, // 14: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
-	32, // 15: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	33, // 16: escrowdb.wire.Replay.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	34, // 17: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	28, // 18: escrowdb.wire.Replay.returning_amounts:type_name -> escrowdb.wire.Replay.ReturningAmountsEntry
-	35, // 19: escrowdb.wire.Replay.share_forwarding:type_name -> escrowdb.v1.ShareForwarding
+	27, // 9: escrowdb.wire.Request.key_query:type_name -> escrowdb.wire.KeyQuery
+	13, // 10: escrowdb.wire.Request.cut_off:type_name -> escrowdb.wire.CutOff
+	14, // 11: escrowdb.wire.Request.listing:type_name -> escrowdb.wire.ListingPosition
+	18, // 12: escrowdb.wire.Request.account_listing:type_name -> escrowdb.wire.AccountListing
+	17, // 13: escrowdb.wire.Request.account_range:type_name -> escrowdb.wire.AccountRange
+	32, // 14: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
+	33, // 15: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	34, // 16: escrowdb.wire.Replay.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	35, // 17: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	29, // 18: escrowdb.wire.Replay.returning_amounts:type_name -> escrowdb.wire.Replay.ReturningAmountsEntry
+	36, // 19: escrowdb.wire.Replay.share_forwarding:type_name -> escrowdb.v1.ShareForwarding
 	0,  // 20: escrowdb.wire.Terms.follow_up:type_name -> escrowdb.wire.Operation
 	7,  // 21: escrowdb.wire.Terms.coverage_query:type_name -> escrowdb.wire.CoverageQuery
-	36, // 22: escrowdb.wire.Terms.transaction:type_name -> escrowdb.v1.Transaction
+	37, // 22: escrowdb.wire.Terms.transaction:type_name -> escrowdb.v1.Transaction
 	8,  // 23: escrowdb.wire.Terms.reservation:type_name -> escrowdb.wire.Reservation
-	37, // 24: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	37, // 25: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	38, // 26: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	10, // 27: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	37, // 28: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
-	39, // 29: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
-	40, // 30: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
-	13, // 31: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
-	12, // 32: escrowdb.wire.AccountListing.cut_off:type_name -> escrowdb.wire.CutOff
-	15, // 33: escrowdb.wire.AccountListing.partition:type_name -> escrowdb.wire.Partition
-	16, // 34: escrowdb.wire.AccountListing.remainder:type_name -> escrowdb.wire.AccountRange
-	17, // 35: escrowdb.wire.AccountPage.next:type_name -> escrowdb.wire.AccountListing
-	1,  // 36: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	31, // 37: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	21, // 38: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	40, // 39: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	41, // 40: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	42, // 41: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	43, // 42: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	22, // 43: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	23, // 44: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	25, // 45: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	39, // 46: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	44, // 47: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	11, // 48: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	19, // 49: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	45, // 50: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	46, // 51: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	27, // 52: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	47, // 53: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	48, // 54: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	49, // 55: escrowdb.wire.Response.late_restrictions:type_name -> escrowdb.v1.LateRestrictionList
-	14, // 56: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	18, // 57: escrowdb.wire.Response.account_page:type_name -> escrowdb.wire.AccountPage
-	9,  // 58: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
-	50, // 59: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
-	51, // 60: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
-	52, // 61: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	53, // 62: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	54, // 63: escrowdb.wire.AccountState.closure:type_name -> escrowdb.v1.Closure
-	15, // 64: escrowdb.wire.Position.feed_partition:type_name -> escrowdb.wire.Partition
-	24, // 65: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	9,  // 24: escrowdb.wire.Reservation.history_mark:type_name -> escrowdb.wire.HistoryMark
+	9,  // 25: escrowdb.wire.ReservationOutcome.history_mark:type_name -> escrowdb.wire.HistoryMark
+	38, // 26: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	38, // 27: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	39, // 28: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	11, // 29: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	38, // 30: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
+	40, // 31: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
+	41, // 32: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
+	14, // 33: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
+	13, // 34: escrowdb.wire.AccountListing.cut_off:type_name -> escrowdb.wire.CutOff
+	16, // 35: escrowdb.wire.AccountListing.partition:type_name -> escrowdb.wire.Partition
+	17, // 36: escrowdb.wire.AccountListing.remainder:type_name -> escrowdb.wire.AccountRange
+	18, // 37: escrowdb.wire.AccountPage.next:type_name -> escrowdb.wire.AccountListing
+	1,  // 38: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	32, // 39: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	22, // 40: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	41, // 41: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	42, // 42: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	43, // 43: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	44, // 44: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	23, // 45: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	24, // 46: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	26, // 47: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	40, // 48: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	45, // 49: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	12, // 50: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	20, // 51: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	46, // 52: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	47, // 53: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	28, // 54: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
+	48, // 55: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	49, // 56: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	50, // 57: escrowdb.wire.Response.late_restrictions:type_name -> escrowdb.v1.LateRestrictionList
+	15, // 58: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	19, // 59: escrowdb.wire.Response.account_page:type_name -> escrowdb.wire.AccountPage
+	10, // 60: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
+	51, // 61: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
+	52, // 62: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
+	53, // 63: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	54, // 64: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	55, // 65: escrowdb.wire.AccountState.closure:type_name -> escrowdb.v1.Closure
+	16, // 66: escrowdb.wire.Position.feed_partition:type_name -> escrowdb.wire.Partition
+	25, // 67: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -3632,17 +3738,17 @@ func file_internal_wire_request_proto_init() {
 	}
 	file_internal_wire_request_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_wire_request_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_wire_request_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_wire_request_proto_msgTypes[18].OneofWrappers = []any{}
-	file_internal_wire_request_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_wire_request_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
