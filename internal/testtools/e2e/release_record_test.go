@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -72,6 +73,22 @@ var (
 		{"account unfreeze us.traveler --id us.ambiguous", "freeze_id_required"},
 		{"account unfreeze us.traveler --id us.cleared --freeze-id us.fraud", "confirmed"},
 	}
+	// writesOfVersion6 are in the fixtures from 7594b97d on.
+	writesOfVersion6 = []scriptedWrite{
+		{"account create us.checking --currency USD --opening-balance 300", "confirmed"},
+		{"account create eu.credit-line --currency USD --opening-balance 1000", "confirmed"},
+		{"account create eu.successor --currency USD", "confirmed"},
+		{"transaction us.checking eu.airline up-to:500 eu.credit-line eu.airline remainder-of:0 --id us.overdraft", "confirmed"},
+		{"transaction eu.credit-line eu.airline 10 us.checking eu.airline up-to:500 --id eu.empty-payer", "confirmed"},
+		{"transaction eu.credit-line eu.airline 10 us.checking eu.airline 1 --id eu.uncovered", "insufficient_funds"},
+		{"deposit us.checking 90 --id us.rrn-1 --match-any-region --durability two_regions", "confirmed"},
+		{"deposit us.checking 90 --id eu.rrn-1 --match-any-region", "confirmed"},
+		{"hold create us.checking eu.airline 40 --id us.rrn-2 --match-any-region --durability two_regions", "confirmed"},
+		{"hold capture us.checking eu.rrn-2 40 --id eu.rrn-3 --match-any-region", "confirmed"},
+		{"account close eu.credit-line --successor eu.successor --id us.closure", "confirmed"},
+		{"deposit eu.credit-line 7 --id us.forwarded", "confirmed"},
+		{"withdraw eu.credit-line 1 --id eu.after-closure", "account_closed"},
+	}
 	// Neither region has received the other's writesDuringPartition when the nodes are killed.
 	writesDuringPartition = []scriptedWrite{
 		{"account freeze us.late-unfreeze --id us.concurrent --timeout 3s", "confirmed"},
@@ -97,12 +114,15 @@ func TestRecordRelease(t *testing.T) {
 	require.NoError(t, errors.Join(os.Mkdir(cluster.directory, 0o700), os.WriteFile(topologyPath, []byte(releaseTopology), 0o600)))
 	cluster.startProcesses(t, "--topology", topologyPath, "--shards", "2")
 
-	writes := slices.Concat(writesBeforeBackup, writesOfVersion4)
+	writes := slices.Concat(writesBeforeBackup, writesOfVersion4, writesOfVersion6)
 	cluster.executeWrites(t, writes)
 	// Without --id, the ID is time-ordered, and is stored in another encoding.
 	cluster.requireSuccess(t, "transfer", "us.alice", "eu.shop", "3")
 	waitUntil(t, "the hold expires", func() bool {
 		return strings.Contains(string(cluster.fetchAnswer(t, "hold get us.alice us.expired")), `"expired"`)
+	})
+	waitUntil(t, "the closed account is empty", func() bool {
+		return regexp.MustCompile(`"balance": ?"0"`).Match(cluster.fetchAnswer(t, "account get eu.credit-line --region us"))
 	})
 	answers := releaseAnswers{Backup: cluster.recordAnswers(t, writes)}
 	cluster.requireSuccess(t, "backup", "--region", "us", filepath.Join(directory, releaseBackupName))

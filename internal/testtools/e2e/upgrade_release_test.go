@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
@@ -25,7 +24,9 @@ import (
 
 const (
 	// previousRelease is the commit of the newest release.
-	previousRelease = "74d0812"
+	previousRelease = "7594b97d"
+	// fourthRelease is the commit of the oldest release that runs beside this one.
+	fourthRelease = "74d0812"
 	// thirdRelease is the commit of the newest release that does not run beside this one.
 	thirdRelease = "d572b19"
 )
@@ -99,11 +100,18 @@ func (c *devCluster) requireCleanLogs(t *testing.T) {
 	}
 }
 
-// TestUpgradeFromPreviousRelease follows docs/upgrading.md under load, with archived history, open holds and a restored region.
 func TestUpgradeFromPreviousRelease(t *testing.T) {
+	testUpgradeFromRelease(t, previousRelease, writesOfVersion6, "--accept-data-loss")
+}
+
+func TestUpgradeFromFourthRelease(t *testing.T) { testUpgradeFromRelease(t, fourthRelease, nil) }
+
+// testUpgradeFromRelease follows docs/upgrading.md under load, with archived history, open holds and a restored region. openFlags
+// are those with which the release opens a region without a replay.
+func testUpgradeFromRelease(t *testing.T, commit string, extraWrites []scriptedWrite, openFlags ...string) {
 	currentPath, err := buildBinary()
 	require.NoError(t, err)
-	previousPath := buildCommit(t, previousRelease)
+	previousPath := buildCommit(t, commit)
 	directory, cluster := newReleaseCluster(t)
 	cluster.executable = filepath.Join(directory, "escrowdb")
 	cluster.installBinary(t, previousPath)
@@ -113,7 +121,7 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 		output, err := exec.Command(previousPath, append(arguments, "--data-dir", cluster.directory)...).CombinedOutput()
 		require.NoError(t, err, "%v: %s", arguments, output)
 	}
-	writes := slices.Concat(writesBeforeBackup, writesOfVersion4, []scriptedWrite{
+	writes := slices.Concat(writesBeforeBackup, writesOfVersion4, extraWrites, []scriptedWrite{
 		{"account create us.guest --currency USD --opening-balance 1000", "confirmed"},
 		{"hold create us.guest eu.airline 100 --id eu.mixed", "confirmed"},
 		{"hold create us.guest eu.airline 100 --id us.mixed", "confirmed"},
@@ -125,7 +133,7 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 	cluster.applyRegionFault(t, "kill", "eu")
 	cluster.removeDisks(t, "eu-1", "eu-2", "eu-3")
 	runPreviousBinary("restore", "eu", "--accept-data-loss")
-	runPreviousBinary("open", "eu")
+	runPreviousBinary(append([]string{"open", "eu"}, openFlags...)...)
 	backupArguments := []string{"backup", "--region", "us", filepath.Join(directory, releaseBackupName)}
 	runPreviousBinary(backupArguments...)
 	load := startLoad(t, cluster)
@@ -136,7 +144,7 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 	cluster.applyFault(t, "stop us-1")
 	cluster.applyFault(t, "start us-1")
 	load.waitForProgress(t)
-	// An upgraded leader proposes the commands of version 5.
+	// An upgraded leader proposes the commands of the release's version.
 	cluster.requireNewWrites(t)
 	cluster.requireUnfreeze(t)
 	cluster.executeWrites(t, []scriptedWrite{
@@ -186,9 +194,17 @@ func TestBackfillCompletesBetweenReleases(t *testing.T) {
 	cluster.applyFault(t, "isolate eu")
 	for region, regionClient := range cluster.clients {
 		waitUntil(t, region+" has noticed the partition", func() bool {
-			return !slices.ContainsFunc(regionClient.GetStatus(t.Context()), func(node client.NodeReport) bool {
-				return node.Status == nil || slices.ContainsFunc(node.Status.Peers, func(peer *pb.PeerRegionStatus) bool { return peer.Link != "unreachable" })
-			})
+			// Only a leader lists peers, so an election must not pass for the partition.
+			var links []string
+			for _, node := range regionClient.GetStatus(t.Context()) {
+				if node.Status == nil {
+					return false
+				}
+				for _, peer := range node.Status.Peers {
+					links = append(links, peer.Link)
+				}
+			}
+			return slices.Equal(slices.Compact(links), []string{"unreachable"})
 		})
 	}
 	// A backlog needs 512 KiB and an age of 3 s to be sent as a net change.
