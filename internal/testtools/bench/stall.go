@@ -120,3 +120,29 @@ func (m *stallMonitor) checkTotalDuration(loadDuration time.Duration) error {
 	}
 	return m.err
 }
+
+// MachineStalls measures the periods in which the machine has run neither this process nor a separate, idle one.
+type MachineStalls struct {
+	monitor  *stallMonitor
+	runClock clock
+}
+
+// WatchMachineStalls measures until ctx ends.
+func WatchMachineStalls(ctx context.Context) (*MachineStalls, error) {
+	runClock := clock{time.Now()}
+	monitor, err := startStallMonitor(ctx, runClock)
+	return &MachineStalls{monitor, runClock}, err
+}
+
+// GetRunningTime returns the time since startTime, less the machine's stalls in it.
+func (m *MachineStalls) GetRunningTime(startTime time.Time) time.Duration {
+	start, now := startTime.Sub(m.runClock.epoch), m.runClock.Now()
+	m.monitor.recordHeartbeat(now)
+	runningTime := now - start
+	for _, own := range m.monitor.listStalls() {
+		for _, shared := range own.sharedParts {
+			runningTime -= max(min(shared.End, now)-max(shared.Start, start), 0)
+		}
+	}
+	return runningTime
+}

@@ -88,3 +88,12 @@ func TestReferenceProcessReportsItsStallOnTheClockOfTheRun(t *testing.T) {
 	}
 	require.ErrorContains(t, monitor.checkTotalDuration(time.Hour), "reference process")
 }
+
+func TestRunningTimeOmitsOnlySharedStallsAfterItsStart(t *testing.T) {
+	epoch := time.Now().Add(-time.Hour)
+	stalls := MachineStalls{runClock: clock{epoch}, monitor: &stallMonitor{lastHeartbeatAt: 2 * time.Hour, stalls: []stall{
+		{stallPeriod{0, 20 * time.Minute}, []stallPeriod{{0, 20 * time.Minute}}},
+		{stallPeriod{30 * time.Minute, 50 * time.Minute}, []stallPeriod{{30 * time.Minute, 35 * time.Minute}}},
+	}}}
+	require.Equal(t, 35*time.Minute, stalls.GetRunningTime(epoch.Add(10*time.Minute)).Truncate(time.Minute))
+}

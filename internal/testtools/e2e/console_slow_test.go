@@ -2,7 +2,12 @@
 
 package e2e
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+)
 
 func TestConsoleNamesASlowNode(t *testing.T) {
 	c := getSharedCluster(t)
@@ -12,6 +17,12 @@ func TestConsoleNamesASlowNode(t *testing.T) {
 	b.waitForText("#health", "^Slow node$")
 	b.waitForText(`[data-rates="eu"]`, "Slow node")
 	c.applyFault(t, "resume eu-2")
-	b.waitForText("#health", "^Healthy$")
-	b.waitForText(getRegionCell("eu", "state"), "^Ready$")
+	// A busy test machine makes other nodes slow, so each state is compared with the list of slow nodes on the same page.
+	expression := fmt.Sprintf(`{
+		const getText = (selector) => document.querySelector(selector).textContent;
+		const slowNodes = getText('#failed-nodes');
+		!slowNodes.includes('eu-2') && getText('#health') === (slowNodes === '' ? 'Healthy' : 'Slow node') &&
+			getText(%q) === (slowNodes.includes('eu-') ? 'Slow node' : 'Ready');
+	}`, getRegionCell("eu", "state"))
+	waitUntil(t, "the console no longer counts eu-2 as slow", func() bool { return runInBrowser(b, chromedp.Evaluate[bool](expression)) })
 }

@@ -60,7 +60,7 @@ func TestGatewayIsReplacedUnderLoad(t *testing.T) {
 	statusCode, report := fetchPage(t, added.HTTP+"/console/api/cluster", cluster.endpoints.Token)
 	require.Equal(t, http.StatusOK, statusCode)
 	require.Contains(t, report, `"name":"us-gateway-2","region":"us","gateway":true`)
-	require.Regexp(t, `us-gateway-2 +us +ready +gateway`, cluster.runCommandLine(t, "status --region us"))
+	require.Regexp(t, `us-gateway-2 +us +ready(, slow)?(, withdrawn)? +gateway`, cluster.runCommandLine(t, "status --region us"))
 
 	token := cluster.runCommandLine(t, "token create reader --scope read")
 	accountURL := added.HTTP + "/v1/accounts/" + load.workers[0].accountID

@@ -50,7 +50,7 @@ func TestAddRegionUnderLoad(t *testing.T) {
 		t.Log(c.runCommand(add+" --prepare-only"), time.Since(startTime))
 		require.Contains(t, c.runCommand("status"), "ap is joining")
 		require.Contains(t, c.runCommand(add+" --abort"), "is aborted")
-		require.NotRegexp(t, `ap-\d|ap=|PROBLEM`, c.runCommand("status"))
+		requireCleanStatus(t, func() string { return c.runCommand("status") }, `ap-\d|ap=`)
 
 		c.applyFaults("kill us-1")
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
@@ -127,7 +127,7 @@ func TestRegionIsAddedToADeployedCluster(t *testing.T) {
 	d.run("withdraw us.alice 30 --id eu.first")
 	d.run("deposit us.alice 5 --id us.durable --durability two_regions")
 	require.Regexp(t, `"balance": ?"75"`, d.run("account get us.alice --region eu --json"))
-	require.NotContains(t, d.run("status"), "PROBLEM")
+	requireCleanStatus(t, func() string { return d.run("status") })
 	d.run("backup --region us backup")
 	d.run("backup --region eu second")
 	for _, name := range listProcesses("us", "eu") {

@@ -32,12 +32,12 @@ func (c *testCluster) watchConvergence(action string, startTime time.Time) {
 }
 
 // checkConvergence returns an error unless every shard applies a cut of every other region from after healTime within
-// convergenceLimit. It returns nil if ctx ends before that limit.
+// convergenceLimit. It returns nil if ctx ends before that limit. The cluster cannot converge while the whole machine is stalled, so that time does not count.
 func (c *testCluster) checkConvergence(ctx context.Context, healTime time.Time) error {
 	for _, region := range c.regions {
 		for ; ctx.Err() == nil; time.Sleep(pollInterval) {
 			count := c.countConvergedShards(region, healTime)
-			if elapsed := time.Since(healTime); elapsed > convergenceLimit && ctx.Err() == nil {
+			if elapsed := machineStalls.GetRunningTime(healTime); elapsed > convergenceLimit && ctx.Err() == nil {
 				return fmt.Errorf("%d of %d shards of %s had converged %v after the heal, expected all within %v",
 					count, shardCount, region, elapsed, convergenceLimit)
 			}

@@ -40,6 +40,7 @@ var (
 	seed          = flag.Uint64("seed", 1, "seed of the workloads")
 	workDirectory string
 	executable    string
+	machineStalls *bench.MachineStalls
 	clusterSlots  = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
 )
 
@@ -54,6 +55,11 @@ func TestMain(m *testing.M) {
 	executable = filepath.Join(workDirectory, "escrowdb")
 	if output, err := exec.Command("go", "build", "-o", executable, "../../../cmd/escrowdb").CombinedOutput(); err != nil {
 		fmt.Printf("go build: %v\n%s", err, output)
+		os.Exit(1)
+	}
+	// The reference process ends with this one, which closes its input.
+	if machineStalls, err = bench.WatchMachineStalls(context.Background()); err != nil {
+		fmt.Println(err)
 		os.Exit(1)
 	}
 	if m.Run() != 0 {

@@ -35,7 +35,7 @@ func TestRetireRegionUnderLoad(t *testing.T) {
 		t.Logf("the retirement took %v", time.Since(startTime))
 
 		require.Contains(t, c.runCommand(retire), "can be switched off")
-		require.NotRegexp(t, `sa-\d|sa=|PROBLEM`, c.runCommand("status"))
+		requireCleanStatus(t, func() string { return c.runCommand("status") }, `sa-\d|sa=`)
 		c.addSplitNodes("us", "eu")
 		require.Contains(t, c.runCommand("cluster split-shards"), "Every region has")
 	})

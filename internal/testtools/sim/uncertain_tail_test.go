@@ -29,11 +29,24 @@ type lastFrameRun struct {
 	leader, follower, lagging, witness *node
 }
 
+// startLastFrameRun takes the first schedule in which no frame follows that of lastFrameAccount. About one in 25 has such a frame.
 func startLastFrameRun(t *testing.T) *lastFrameRun {
+	const maxDelay = 50 * time.Millisecond
+	for delay := time.Duration(0); delay < maxDelay; delay += 7 * time.Millisecond {
+		if r := runUntilLastFrame(t, delay); r.findLastFrame(r.follower) != nil {
+			return r
+		}
+	}
+	require.FailNow(t, "invalid fixture: in every schedule, another frame follows that of lastFrameAccount")
+	return nil
+}
+
+// runUntilLastFrame opens lastFrameAccount after delay.
+func runUntilLastFrame(t *testing.T, delay time.Duration) *lastFrameRun {
 	r := &lastFrameRun{rollbackRun: startRollbackRun(t, 3, 1)}
 	r.leader, r.follower, r.lagging, r.witness = r.us[0], r.us[1], r.us[2], r.us[3]
 	killProcesses(append([]*node{r.lagging}, r.eu...)...)
-	r.runFor(time.Second)
+	r.runFor(time.Second + delay)
 	r.witness.killProcess()
 	opening := &wire.Request{Operation: wire.Operation_OPEN, Account: lastFrameAccount, Currency: "USD", TimeoutMs: 1000}
 	var response *wire.Response
@@ -46,21 +59,28 @@ func startLastFrameRun(t *testing.T) *lastFrameRun {
 	return r
 }
 
-// damageLastFrame calls damage with the block of the write-ahead log that has lastFrameAccount.
-func (r *lastFrameRun) damageLastFrame(target *node, damage func(block []byte)) {
+// findLastFrame returns the block of the write-ahead log that has lastFrameAccount, or nil if another frame follows it.
+func (r *lastFrameRun) findLastFrame(target *node) []byte {
 	names, err := target.disk.List()
 	require.NoError(r.t, err)
 	for _, name := range names {
 		content := target.disk.GetContent(name)
 		if offset := bytes.Index(content, []byte(lastFrameAccount)); offset >= 0 && strings.HasPrefix(name, "wal.") {
-			blocks := content[offset-offset%walBlockSize:]
-			require.True(r.t, bytes.Contains(blocks[walBlockSize:][:walBlockSize], fillerPattern),
-				"invalid fixture: another frame follows that of lastFrameAccount, as in about one schedule in 25")
-			damage(blocks[:walBlockSize])
-			return
+			if blocks := content[offset-offset%walBlockSize:]; bytes.Contains(blocks[walBlockSize:][:walBlockSize], fillerPattern) {
+				return blocks[:walBlockSize]
+			}
+			return nil
 		}
 	}
-	require.Fail(r.t, "no frame has the account")
+	require.FailNow(r.t, "no frame has the account")
+	return nil
+}
+
+// damageLastFrame calls damage with the result of findLastFrame.
+func (r *lastFrameRun) damageLastFrame(target *node, damage func(block []byte)) {
+	block := r.findLastFrame(target)
+	require.NotNil(r.t, block)
+	damage(block)
 }
 
 func overwriteBytes(block []byte) { copy(block[100:], "overwritten") }
