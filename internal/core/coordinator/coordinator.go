@@ -59,6 +59,7 @@ type shardState struct {
 	// sendTime is when the shard was last sent a batch of cuts, and reportTime when its last report arrived.
 	sendTime, reportTime time.Duration
 	isBatchDue           bool
+	hasSeededHistory     bool
 }
 
 // NewReplica returns a replica in the initial state that has not started.
@@ -98,6 +99,9 @@ func (c *Replica) ReceiveReport(report *wire.ShardReport) {
 	c.leader.planner.Observe(report)
 	c.leader.split.observeReport(report, c.turn.Now)
 	c.leader.reported, c.leader.shards[report.Shard].reportTime = true, c.turn.Now
+	if report.HasSeededHistory {
+		c.leader.shards[report.Shard].hasSeededHistory = true
+	}
 	if c.turn.Now-c.leader.shards[report.Shard].sendTime >= cutResendInterval+c.turn.Tuning.CutInterval {
 		c.sendCuts(int(report.Shard))
 	}
@@ -137,11 +141,12 @@ func (c *Replica) IsCommittingPulse() bool { return false }
 
 // FillAnswer implements hub.Participant.
 func (c *Replica) FillAnswer(getEnvelope hub.EnvelopeGetter) {
+	hasSeededHistory := !slices.ContainsFunc(c.leader.shards, func(state shardState) bool { return !state.hasSeededHistory })
 	for shard := range c.leader.shards {
 		if state := &c.leader.shards[shard]; state.isBatchDue {
 			state.isBatchDue, state.sendTime = false, c.turn.Now
 			if envelope := getEnvelope(shard); envelope != nil {
-				envelope.CutBatches = append(envelope.CutBatches, &wire.CutBatch{Shard: uint32(shard), Cuts: c.getMissingCuts(shard)})
+				envelope.CutBatches = append(envelope.CutBatches, &wire.CutBatch{Shard: uint32(shard), Cuts: c.getMissingCuts(shard), RegionHasSeededHistory: hasSeededHistory})
 			}
 		}
 	}

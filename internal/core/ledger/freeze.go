@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
@@ -29,7 +30,9 @@ func (l *Ledger) prepareFreezeChange(write *Write, exists bool) (Result, error) 
 		lifted, err = l.Freezes.ListFreezesOfVersion3(write.Account)
 	default:
 		lifted, result.Refusal, err = l.selectFreeze(write)
-		if named, _ := write.GetNamedFreeze(); result.Refusal == pb.Reason_freeze_not_found && l.History.LacksSeededHistory(named.Origin) {
+		// The freeze is in another stream than that of its prefix if a successor has decided it.
+		if named, _ := write.GetNamedFreeze(); result.Refusal == pb.Reason_freeze_not_found &&
+			(l.History.LacksSeededHistory(named.Origin) || l.version >= version.V7 && l.History.LacksAnySeededHistory()) {
 			result = Result{Outcome: HistoryMissing}
 		}
 	}

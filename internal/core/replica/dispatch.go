@@ -80,7 +80,9 @@ func (h *Host) dispatchLeaderMessages(envelope *wire.Envelope) {
 	}
 	for _, batch := range envelope.CutBatches {
 		if leader := h.findShardLeader(batch.Shard); leader != nil {
-			leader.ReceiveCuts(batch.Cuts)
+			if leader.ReceiveCuts(batch.Cuts); batch.RegionHasSeededHistory {
+				leader.ObserveRegionSeededHistory()
+			}
 		}
 	}
 }

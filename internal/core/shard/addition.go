@@ -34,6 +34,10 @@ func (l *Leader) FindAdditionWaitCause() string {
 			return fmt.Sprintf(cause, regions[member].Name)
 		}
 	}
+	// If the only member were lost, no third region could supply the records between its last backup and the seed.
+	if state == config.RegionJoining && len(l.turn.OtherMembers) == 1 && store.LacksAnySeededHistory() {
+		return "is fetching the earlier history, which a cluster's second region needs before its commit"
+	}
 	return ""
 }
 

@@ -28,6 +28,8 @@ type coverageTracker struct {
 	// By peer, the last status had sentCuts as its coverage's cut, and awaitingMask as AwaitsCoverage.
 	sentCuts     cut.Vector
 	awaitingMask uint32
+	// regionHasSeededHistory is set once the coordinator of an added region has sent that.
+	regionHasSeededHistory bool
 }
 
 // knownCoverage has, by peer, its coverage of this region, and this region's coverage of it.
@@ -60,6 +62,17 @@ func (t *coverageTracker) serveQuery(operation *call.Operation) {
 	}
 }
 
+// ObserveRegionSeededHistory is called when every shard of this added region is known to have the history before its seed.
+func (l *Leader) ObserveRegionSeededHistory() { l.coverage.regionHasSeededHistory = true }
+
+// getLocalCoverage returns none while any shard of this region may lack history from before its seed, since that may have funded a posting here.
+func (t *coverageTracker) getLocalCoverage(origin int) history.Coverage {
+	if t.turn.ReportsSeededHistory() && !t.regionHasSeededHistory {
+		return history.Coverage{}
+	}
+	return t.ledger.History.GetCoverage(origin)
+}
+
 // findRegions returns the mask of the regions that are known to cover the posting. For another region's, only this one is.
 func (t *coverageTracker) findRegions(query *wire.CoverageQuery) (mask uint32) {
 	for peer := range t.turn.RegionCount {
@@ -90,7 +103,7 @@ func (t *coverageTracker) updateCoverage() {
 		if peer == t.turn.Region || !t.links.IsMember(peer) {
 			continue
 		}
-		received, local := t.links.GetStatus(peer).GetCoverage(), t.ledger.History.GetCoverage(peer)
+		received, local := t.links.GetStatus(peer).GetCoverage(), t.getLocalCoverage(peer)
 		remote := history.Coverage{Cut: received.GetCut(), MissingAfter: received.GetMissingAfter(), MissingUntil: received.GetMissingUntil()}
 		hasChanged = hasChanged || remote != t.known.remote[peer] || local != t.known.local[peer]
 		t.known.remote[peer], t.known.local[peer] = remote, local
@@ -117,7 +130,7 @@ func (t *coverageTracker) reportToAwaitingPeers() {
 }
 
 func (t *coverageTracker) fillStatus(peer int, status *wire.LinkStatus) {
-	coverage := t.ledger.History.GetCoverage(peer)
+	coverage := t.getLocalCoverage(peer)
 	t.sentCuts[peer], t.awaitingMask = coverage.Cut, t.awaitingMask&^(1<<peer)
 	if t.turn.ClusterVersion < version.V6 {
 		return

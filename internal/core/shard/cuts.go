@@ -159,5 +159,6 @@ func (t *cutTracker) sendReport(getEnvelope hub.EnvelopeGetter) {
 	}
 	t.replication.FillReport(report)
 	report.SplitReadiness = t.getSplitReadiness()
+	report.HasSeededHistory = t.topology.ReportsSeededHistory() && !t.ledger.History.LacksAnySeededHistory()
 	envelope.ShardReports = append(envelope.ShardReports, report)
 }

@@ -45,6 +45,11 @@ type Leader struct {
 	NoticeTime time.Duration
 }
 
+// ReportsSeededHistory reports whether this region was added, and its shards tell its coordinator when they have the history before their seeds.
+func (t *Topology) ReportsSeededHistory() bool {
+	return t.Region >= t.Cluster.GetInitialRegionCount() && t.ClusterVersion >= version.V7
+}
+
 // AdoptCluster sets Cluster, Placement and GroupTable, and moves the elements of Leaders to the new indexes of their groups.
 func (t *Topology) AdoptCluster(cluster *config.Cluster) {
 	previous, leaders := t.GroupTable, t.Leaders

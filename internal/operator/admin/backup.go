@@ -36,6 +36,8 @@ type streamFetch struct {
 	rejectsLaterRestore bool
 	endOffset           uint64
 	hasStagedNetChange  bool
+	// isNetted is IsNetted of the last response.
+	isNetted bool
 }
 
 // readWindow returns the response at offset, with the data of the concurrent calls that continue it.
@@ -75,7 +77,7 @@ func (f *streamFetch) readChunk(ctx context.Context, node pb.LedgerClient, offse
 		}
 		f.endOffset = min(f.endOffset, response.GetEndOffset())
 		f.hasStagedNetChange = f.hasStagedNetChange || response.GetHasStagedNetChange()
-		if len(response.GetData()) == 0 && (f.hasStagedNetChange || response.GetIsNetted()) {
+		if f.isNetted = response.GetIsNetted(); len(response.GetData()) == 0 && (f.hasStagedNetChange || f.isNetted) {
 			break
 		}
 		if data := response.GetData(); len(data) > 0 && offset < f.endOffset {
@@ -132,7 +134,7 @@ func (o *Operator) runFetch(ctx context.Context, fetch *streamFetch, readOffset 
 		err = fmt.Errorf("fetch origin %s on shard %d from %s: %w", o.Cluster.Regions[origin].Name, shard,
 			o.Cluster.Regions[region].Name, err)
 	}
-	return backup.StreamEnd{Offset: fetch.endOffset, HasStagedNetChange: fetch.hasStagedNetChange}, err
+	return backup.StreamEnd{Offset: fetch.endOffset, HasStagedNetChange: fetch.hasStagedNetChange, IsNetted: fetch.isNetted}, err
 }
 
 func newDiscardedRecordsError(archive *backup.Archive, cause error) error {

@@ -33,6 +33,8 @@ type StreamEnd struct {
 	Offset uint64
 	// HasStagedNetChange means that the region has a net change that it may still apply or discard.
 	HasStagedNetChange bool
+	// IsNetted means that the fetch has stopped at history that the region has yet to backfill.
+	IsNetted bool
 }
 
 // Peers reads from the regions that survive. Calls for different shards may be concurrent.
@@ -238,6 +240,7 @@ func (g *Gatherer) gatherStream(shard, origin int, fillsGaps bool) (unmetConditi
 	for isFirstRound := true; ; isFirstRound = false {
 		startOffset := summary.End.Offset
 		var longer []StreamCopy
+		areAllNetted := true
 		for _, region := range regions {
 			from := StreamCopy{region, shard, origin, len(g.shards)}
 			end, err := g.Peers.FetchStream(g.Archive, from)
@@ -248,7 +251,7 @@ func (g *Gatherer) gatherStream(shard, origin int, fillsGaps bool) (unmetConditi
 				unmetCondition = fmt.Sprintf("shard %d of region %d has a staged net change of region %d", shard, region, origin)
 			}
 			if end.Offset > summary.End.Offset {
-				longer = append(longer, from)
+				longer, areAllNetted = append(longer, from), areAllNetted && end.IsNetted && !end.HasStagedNetChange
 			}
 		}
 		if isFirstRound {
@@ -268,6 +271,11 @@ func (g *Gatherer) gatherStream(shard, origin int, fillsGaps bool) (unmetConditi
 		}
 		if err := g.fillGap(longer); err != nil {
 			return "", fmt.Errorf("shard %d: replace the lost history of region %d at offset %d: %w", shard, origin, startOffset, err)
+		}
+		// Only the history before a seed is missing without a net change, and no waiting brings that.
+		if summary.End.Offset == startOffset && areAllNetted {
+			return "", fmt.Errorf("shard %d: region %d was added, and lacks the history of region %d from offset %d to the start of its own copy, as do the other sources; "+
+				"pass a backup or disk from after that addition, or stop the added region and restore it too", shard, longer[0].Region, origin, startOffset)
 		}
 		if summary.End.Offset == startOffset {
 			return cmp.Or(unmetCondition,

@@ -18,7 +18,8 @@ func init() {
 	)
 	linkBugs["TestAddedRegionAnswersRightlyWithoutTheEarlierHistory"] = []plantedBug{
 		{"durable_in_region_without_stream_start", "", []substitution{
-			{"core/ledger/history/coverage.go", "if s.LacksSeededHistory(origin) {", "if false {"},
+			{"core/ledger/history/coverage.go", "if s.LacksAnySeededHistory() {", "if false {"},
+			{"core/shard/coverage.go", "&& !t.regionHasSeededHistory", "&& false"},
 		}},
 		{"refuse_unfreeze_without_seeded_history", "", []substitution{
 			{"core/ledger/freeze.go", "result = Result{Outcome: HistoryMissing}", ""},

@@ -8,6 +8,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/operator/admin"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const (
@@ -34,9 +35,11 @@ type additionOperator struct {
 	joinTime time.Duration
 	// stopState, unless it is config.RegionOpen, is a state that it does not leave.
 	stopState config.RegionState
-	// withholdsBackfill keeps the history before the seed from the region, as a long one would.
+	// withholdsBackfill keeps the history before the seed from the region, as a long one would. A second region then stays uncommitted.
 	withholdsBackfill bool
-	isRunning         bool
+	// isBackfillExempt, if set, selects the streams to which withholdsBackfill does not apply.
+	isBackfillExempt func(shard, origin int) bool
+	isRunning        bool
 	// openTime is 0 until the region is open. onOpen, if set, is called then.
 	openTime       time.Duration
 	onOpen         func()
@@ -87,7 +90,17 @@ func (o *additionOperator) isSecondRegion() bool { return o != nil && o.region =
 
 // withholdsBackfillOf reports whether the network drops sent if that has backfill. o may be nil.
 func (o *additionOperator) withholdsBackfillOf(sent message) bool {
-	return o != nil && o.withholdsBackfill && sent.to.id.Region() == o.region && sent.from.id.Region() != o.region
+	return o != nil && o.withholdsBackfill && sent.to.id.Region() == o.region && sent.from.id.Region() != o.region &&
+		(o.isBackfillExempt == nil || !o.hasExemptBackfillOnly(sent))
+}
+
+func (o *additionOperator) hasExemptBackfillOnly(sent message) bool {
+	envelope := new(wire.Envelope)
+	return envelope.UnmarshalVTUnsafe(sent.payload) == nil && !slices.ContainsFunc(envelope.RegionMessages, func(part *wire.RegionMessage) bool {
+		return slices.ContainsFunc(part.Batches, func(batch *wire.StreamBatch) bool {
+			return batch.IsBackfill && !o.isBackfillExempt(int(part.Shard), int(batch.Origin))
+		})
+	})
 }
 
 // lacksRegion reports whether the API of a node with cluster would reject the IDs of the opened region. o may be nil.
@@ -106,7 +119,7 @@ func (o *additionOperator) scheduleAddition() {
 		if delay = s.random.drawUniform(time.Second); s.random.drawChance(0.2) {
 			o.abortTime = s.now + delay + s.random.drawUniform(s.scenario.duration/2)
 		}
-		if o.withholdsBackfill = s.random.drawChance(0.5); s.random.drawChance(0.5) {
+		if o.withholdsBackfill = s.random.drawChance(0.5) && !o.isSecondRegion(); s.random.drawChance(0.5) {
 			o.joinTime = s.now + delay + s.random.drawUniform(2*time.Second)
 		}
 	}

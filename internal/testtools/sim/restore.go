@@ -43,6 +43,7 @@ func (p restorePeers) FetchStream(archive *backup.Archive, from backup.StreamCop
 		}
 		response := p.readStream(from.Region, from.NewRequest(offset))
 		end.Offset, end.HasStagedNetChange = min(end.Offset, response.GetEndOffset()), end.HasStagedNetChange || response.GetHasStagedNetChange()
+		end.IsNetted = response.GetIsNetted()
 		return response.GetData()[:min(uint64(len(response.GetData())), end.Offset-offset)], nil
 	})
 	return end, err

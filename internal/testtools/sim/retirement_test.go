@@ -217,7 +217,9 @@ func TestAddedRegionSucceedsAnotherOnlyWithItsWholeHistory(t *testing.T) {
 func TestRegionIsAddedAfterARetirement(t *testing.T) {
 	skipUnlessLongTestsFit(t)
 	t.Parallel()
-	runAdditionSeedsWith(t, Options{retiresLater: true}, func(r restoreRun, addition *additionOperator) {
+	// Two members remain, since a second region would open only with its history.
+	runRestoreSeedsWith(t, Options{AddsRegion: true, retiresLater: true}, 0, func(r restoreRun) {
+		addition := r.operator.addition
 		r.client.isLoading = false
 		r.client.waitForCalls()
 		o := r.startRetirementWithoutLoad(0, 1)
@@ -230,5 +232,5 @@ func TestRegionIsAddedAfterARetirement(t *testing.T) {
 		addition.waitUntilFinished()
 		r.requireConsistency()
 		o.verifyRetirement()
-	})
+	}, func(s *scenario) bool { return len(s.topology.Regions) == 4 })
 }

@@ -15,9 +15,9 @@ func (c *Coverage) HasPosting(timestamp cut.Timestamp) bool {
 	return timestamp <= c.Cut && (timestamp <= c.MissingAfter || timestamp > c.MissingUntil)
 }
 
-// GetCoverage returns the shard's coverage of origin. It has none while it lacks the start of the stream, from which no restore could be built.
+// GetCoverage returns the shard's coverage of origin. It has none while it lacks the start of any stream, which may have funded a posting.
 func (s *Store) GetCoverage(origin int) Coverage {
-	if s.LacksSeededHistory(origin) {
+	if s.LacksAnySeededHistory() {
 		return Coverage{}
 	}
 	coverage := Coverage{Cut: s.cut.Vector[origin]}

@@ -126,6 +126,20 @@ func (s *Store) LacksSeededHistory(origin int) bool {
 	return s.seed != nil && log.filledCount == 0 && len(log.ranges) > 0 && log.ranges[0].isSeeded()
 }
 
+// LacksAnySeededHistory reports whether records from before the seed are missing, so that a lookup which finds nothing proves nothing.
+// Once it is false, it stays so.
+func (s *Store) LacksAnySeededHistory() bool {
+	if s.seed == nil {
+		return false
+	}
+	for origin := range s.regionCount {
+		if s.LacksSeededHistory(origin) {
+			return true
+		}
+	}
+	return s.NeedsSeed()
+}
+
 // ReceiveSeedHeader reports whether it has taken header.
 func (s *Store) ReceiveSeedHeader(header *wire.SeedHeader) (bool, error) {
 	if s.seed == nil || s.seed.header != nil {

@@ -28,7 +28,7 @@ func (r *Reader) HandleError(operation *call.Operation, err error, repeat func(o
 		switch {
 		case operation.IsExpired(r.turn.Now):
 		case errors.Is(err, lookup.ErrOpeningMissing):
-			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "shard %d of this added region is still fetching the account's opening, and no other region answers", r.shard)
+			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "shard %d of this added region is still fetching the account's opening or freeze, and no other region answers", r.shard)
 		case err != nil:
 			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the request needs archived history of shard %d, which cannot be read now", r.shard)
 		default:

@@ -142,6 +142,10 @@ func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
 
 // startFeedScan returns nil after an error, or if it has rejected operation.
 func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
+	// The history before a seed arrives after the present end of the log, so a cursor would not separate it from later changes.
+	if r.ledger.History.LacksAnySeededHistory() && !r.RequireHistory(operation) {
+		return nil, nil
+	}
 	index, arrivalCount := getFeedIndex(operation.PageStart), r.ledger.History.GetArrivalCount()
 	startTimestamp := operation.Position.GetFeedStart()
 	skipsToStart := operation.PageStart == 0 && startTimestamp > 0

@@ -3,6 +3,8 @@ package query
 import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/annotation"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
@@ -39,6 +41,11 @@ func (r *Reader) describeFreeze(accountID string, freeze freezeKey) (*pb.Freeze,
 	}
 	var record postings.Record
 	found, err := r.ledger.Index.FindPayment([]byte(accountID), freeze.Origin, []byte(freeze.Name), &record)
+	if !found && err == nil && r.ledger.History.LacksAnySeededHistory() {
+		if err = lookup.ErrOpeningMissing; r.turn.ClusterVersion >= version.V7 {
+			err = r.ledger.Index.FetchSeededFreeze(accountID, freeze.Freeze, &record)
+		}
+	}
 	reference, _ := annotation.Decode(record.Annotation)
 	tokenName, _ := describeAuthor(&record)
 	described := &pb.Freeze{Id: r.formatFreezeID(freeze.Freeze), Time: describeTime(freeze.Timestamp), Reference: reference, TokenName: tokenName}
