@@ -14,7 +14,7 @@ Two regions that cannot reach each other cannot both answer and agree, so some c
 | Look up the other prefixes on the leader only | Not built. An attempt that waits for rights could commit after a retry had been answered with another region's copy. |
 | Look them up in the state machine | Chosen. Every region already indexes every region's postings. It stores a flag, and only the deciding region's three replicas pay. |
 
-A match stores nothing. The leader replaces the request's prefix and serves it again, which is then the retry of another region's ID. So tokens, `two_regions`, transactions, partial writes after a restore and
+At first a match stored nothing, which [let a retry pay twice](bugs/matched-capture-retry-pays-twice.md). The owner now commits a match record. The leader replaces the request's prefix and serves it again, which is then the retry of another region's ID. So tokens, `two_regions`, transactions, partial writes after a restore and
 retired regions needed no code. The answer has that ID instead of a further field, so that a client which stores `id` can look it up and follow it. The replay takes the prefix from there too.
 
 Another body under another prefix is a conflict only if that write has the option. Executing it would pay twice for a repeat whose metadata differs, and a conflict with every write would break

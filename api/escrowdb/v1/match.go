@@ -72,9 +72,18 @@ func (x *Operation) CloneWithPrefix(region string) *Operation {
 }
 
 // GetDecidedRequest returns the request that the answer is about. With match_any_region, that has the prefix of the answer's ID.
+// So has a retry without the option, if an attempt with it was matched to another ID.
 func (x *AnsweredWrite) GetDecidedRequest() *Operation {
-	if region, _, hasPrefix := strings.Cut(x.GetAnswer().GetId(), "."); hasPrefix && x.GetRequest().GetMatchAnyRegion() {
-		return x.Request.CloneWithPrefix(region)
+	region, _, hasPrefix := strings.Cut(x.GetAnswer().GetId(), ".")
+	if !hasPrefix || x.GetRequest() == nil {
+		return x.GetRequest()
 	}
-	return x.GetRequest()
+	if request, field := x.Request.findRequestField("id"); field == nil ||
+		!x.Request.GetMatchAnyRegion() && strings.HasPrefix(request.Get(field).String(), region+".") {
+		return x.Request
+	}
+	if decided := x.Request.CloneWithPrefix(region); decided.SetMatchAnyRegion() {
+		return decided
+	}
+	return x.Request
 }

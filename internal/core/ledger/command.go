@@ -66,7 +66,7 @@ type Payee struct {
 // Write is a client's request, as the leader proposes it.
 type Write struct {
 	// Posting has an AccountID, but neither Timestamp nor Account. Its Refusal is the reason to record if the write
-	// cannot be executed; with none, such a write leaves no record.
+	// cannot be executed; with none, such a write leaves no record. With postings.RefusalMatched, the write only posts itself as a match record.
 	postings.Posting
 	// Reserve is the part of the local share that a debit must leave for older debits.
 	Reserve int64
@@ -380,7 +380,7 @@ const (
 	Paused
 	// Retiring means that nothing was recorded, because the region is being retired.
 	Retiring
-	// Matched means that nothing was recorded, because the write repeats one with the prefix of Result.MatchedRegion.
+	// Matched means that the write has the outcome of its name under the prefix of Result.MatchedRegion. From version.V7, its ID has a record.
 	Matched
 )
 

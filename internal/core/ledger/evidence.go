@@ -23,6 +23,9 @@ func (l *Ledger) lookUpWrite(write *Write) error {
 	if postings.IsInheritedName(write.PaymentName.Text) {
 		_, err = l.Index.FindNamedPayment(write.AccountID, region, &write.PaymentName, new(postings.Record))
 	}
+	if write.IsMatch() {
+		return err
+	}
 	if write.MatchAnyRegion {
 		_, matchErr := l.Index.FindMatch(&write.Posting, l.options.Region)
 		err = archive.SelectError(err, matchErr)

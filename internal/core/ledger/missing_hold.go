@@ -2,6 +2,7 @@ package ledger
 
 import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
@@ -12,7 +13,11 @@ func (l *Ledger) prepareMissingVoid(write *Write, exists bool) (Result, error) {
 		return l.checkWrite(write, write.Account, exists), nil
 	}
 	l.setProgress(&write.Posting, new(postings.Progress))
-	if found, err := l.Index.FindPayment(write.AccountID, l.options.Region, write.GetRelatedName(), new(postings.Record)); found || err != nil {
+	var record postings.Record
+	found, err := l.Index.FindPayment(write.AccountID, l.options.Region, write.GetRelatedName(), &record)
+	// A refusal ends only the ID with this prefix. Without a tombstone, the feed could not report a hold that crosses the void under another.
+	mayCrossHold := write.MatchAnyRegion && l.version >= version.V7 && record.IsRefused() && !record.HasTombstone()
+	if err != nil || found && !mayCrossHold {
 		return Result{}, err
 	}
 	l.clock++

@@ -97,6 +97,9 @@ func (l *Ledger) applyReplay(reader *codec.Reader, settlement *Settlement, retur
 	if l.HasStoppedWrites() {
 		return l.addResult(Result{Outcome: Retiring})
 	}
+	if write.IsMatch() {
+		return l.replayMatch(&write)
+	}
 	outcome, err := l.replayWithAdvance(write)
 	if err != nil {
 		return err
@@ -144,6 +147,7 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	}
 	var first postings.Record
 	found, err := l.Index.FindNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
+	found = found && !first.IsMatch() // The answer proves that the write was decided under this ID.
 	isPartial := found && first.IsPartial() && first.IsPartOf(&write.Posting)
 	isSummarized, isAmbiguous := l.LocateAnswer(&write.Posting, answer)
 	if isSummarized && !found && err == nil {

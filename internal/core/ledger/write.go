@@ -28,6 +28,15 @@ func (l *Ledger) applyWrite(write *Write) error {
 		if err != nil {
 			return err
 		}
+		if found && first.IsMatch() {
+			if isAnswered, err := l.answerFromMatch(write, &first); isAnswered || err != nil {
+				return err
+			}
+			found = false
+		}
+		if write.IsMatch() {
+			return l.applyMatch(write, found && !first.IsTombstone())
+		}
 		if found && (first.IsTombstone() || first.IsPartial()) && l.isRetiring(write) {
 			return l.addResult(Result{Outcome: Retiring})
 		}

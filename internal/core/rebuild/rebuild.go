@@ -200,7 +200,7 @@ func (r *Rebuilder) addTailPosting(payload []byte) error {
 	if !posting.IsRefused() {
 		accountID = string(l.Accounts.GetAccountID(posting.Account))
 	}
-	if posting.Timestamp > r.CommittedTimestamp && !posting.IsDelivered() && !posting.IsTombstone() {
+	if posting.Timestamp > r.CommittedTimestamp && !posting.IsDelivered() && !posting.IsTombstone() && !posting.IsMatch() {
 		r.UncommittedWrites = append(r.UncommittedWrites, TailPosting{Posting: posting, PayerID: accountID})
 	}
 	if posting.IsRefused() {

@@ -8,6 +8,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
@@ -16,8 +17,8 @@ import (
 )
 
 // A request with match_any_region differs from others only in that its prefix may be replaced: by that of the write that it repeats, or
-// of the hold or payment that it follows. It is then served like any request with that ID, so one region still decides each ID
-// (journal/repeated-messages.md).
+// of the hold or payment that it follows. Only the owner of its ID selects that prefix, and commits it as a match record (match.go). The
+// request is then served like any with the new ID, so one region still decides each ID (journal/repeated-messages.md).
 
 // replacePrefix returns id with the prefix of region.
 func (l *Leader) replacePrefix(id string, region int) string {
@@ -27,8 +28,12 @@ func (l *Leader) replacePrefix(id string, region int) string {
 
 // redirectOperation serves operation again, with the prefix of region.
 func (l *Leader) redirectOperation(operation *call.Operation, region int) {
-	request := proto.CloneOf(operation.Request) // The caller's router may send the original again.
-	if request.PaymentId, request.Terms.IsPrefixSelected = l.replacePrefix(request.PaymentId, region), true; request.Terms.RelatedId != "" {
+	l.serveWithPrefix(operation, proto.CloneOf(operation.Request), region) // The caller's router may send the original again.
+}
+
+// serveWithPrefix is redirectOperation with request, a copy of that of operation.
+func (l *Leader) serveWithPrefix(operation *call.Operation, request *wire.Request, region int) {
+	if request.PaymentId, request.EnsureTerms().IsPrefixSelected = l.replacePrefix(request.PaymentId, region), true; request.Terms.RelatedId != "" {
 		request.Terms.RelatedId = l.replacePrefix(request.Terms.RelatedId, region)
 	}
 	if request.PaymentId != operation.PaymentId {
@@ -38,39 +43,41 @@ func (l *Leader) redirectOperation(operation *call.Operation, region int) {
 	l.serveOperation(operation)
 }
 
-// finishMatchedWrite is finishWrite for ledger.Matched.
-func (l *Leader) finishMatchedWrite(operation *call.Operation, region int) {
-	operation.BlockState = call.Unblocked
-	if l.borrower.DequeueDebit(operation); l.decider.GetDecision(operation) != nil {
-		l.decider.FinishDecision(operation, false)
-	}
-	l.redirectOperation(operation, region)
-}
-
 // selectPrefix reports whether it has taken over a write. It leaves to the ledger those that need only one commit here.
 func (l *Leader) selectPrefix(operation *call.Operation) bool {
-	isFollowUp, owner := operation.Terms.RelatedId != "", l.turn.GetOwner(operation.PaymentId)
-	if !isFollowUp && owner == l.turn.Region && operation.Operation != wire.Operation_TRANSACTION {
+	isFollowUp := operation.Terms.RelatedId != ""
+	if l.turn.GetOwner(operation.PaymentId) != l.turn.Region || !isFollowUp && operation.Operation != wire.Operation_TRANSACTION {
 		return false
 	}
 	var own postings.Record
 	var match lookup.Match
-	isDecided, err := l.findPayment(operation.Account, operation.PaymentId, &own)
-	if isDecided = isDecided && !own.IsTombstone(); !isDecided && err == nil {
-		match, err = l.ledger.Index.FindMatch(&l.buildWrite(operation).Posting, owner)
+	hasRecord, err := l.findPayment(operation.Account, operation.PaymentId, &own)
+	if hasRecord = hasRecord && !own.IsTombstone(); !hasRecord && err == nil {
+		match, err = l.ledger.Index.FindMatch(&l.buildWrite(operation).Posting, l.turn.Region)
 	}
 	switch {
 	case l.handleReadError(operation, err):
-	case match.IsConfirmed: // Only the owner may answer with a refusal, since it may have confirmed the write under its own ID.
-		l.redirectOperation(operation, match.Region)
+	case hasRecord && own.IsMatch() && l.replyFromHistory(operation):
+	case match.IsConfirmed:
+		l.commitPrefix(operation, match.Region)
 	case !isFollowUp:
 		return false
-	case isDecided:
+	case hasRecord:
 		l.redirectOperation(operation, l.turn.GetPrefixRegion(operation.PaymentId))
 	default:
 		l.redirectFollowUp(operation)
 	}
 	return true
+}
+
+// commitPrefix serves a write with the prefix of region, unless another attempt has committed another one first.
+func (l *Leader) commitPrefix(operation *call.Operation, region int) {
+	switch {
+	case region == l.turn.GetPrefixRegion(operation.PaymentId) || l.turn.ClusterVersion < version.V7:
+		l.redirectOperation(operation, region)
+	case !l.rejectIfSummarized(operation):
+		l.proposeMatch(operation, region)
+	}
 }
 
 // redirectFollowUp gives a follow-up the prefix of its hold or payment. If no region has one, it keeps that of its related ID.
@@ -84,9 +91,9 @@ func (l *Leader) redirectFollowUp(operation *call.Operation) {
 		case response.Code != wire.Code_OK && response.Code != wire.Code_NOT_FOUND:
 			l.replyAfterFailedLookup(operation, response)
 		case isOriginal(response.Payment, search):
-			l.redirectOperation(operation, l.turn.GetPrefixRegion(response.Payment.Id))
+			l.commitPrefix(operation, l.turn.GetPrefixRegion(response.Payment.Id))
 		default:
-			l.redirectOperation(operation, l.turn.GetPrefixRegion(search.PaymentId))
+			l.commitPrefix(operation, l.turn.GetPrefixRegion(search.PaymentId))
 		}
 	}
 	if operation.Operation == wire.Operation_REFUND {

@@ -19,6 +19,10 @@ import (
 // A restricted one still takes what ends its restriction, and changes no balance: summarized writes, refusals and the states of holds.
 func (l *Leader) serveReplay(operation *call.Operation) {
 	replay, cluster := operation.Replay, l.turn.Cluster
+	if replay.MatchedRegion != nil {
+		l.replayMatch(operation)
+		return
+	}
 	if replay.IsUnanswered {
 		l.group.Read(func() { l.lookUpUnanswered(operation) })
 		return
@@ -80,7 +84,7 @@ func (l *Leader) lookUpUnanswered(operation *call.Operation) {
 		return
 	}
 	response, write := wire.NewFailure(wire.Code_NOT_FOUND, ""), &l.buildWrite(operation).Posting
-	if found && (record.HasSameBody(write) || (record.IsPartial() && record.IsPartOf(write))) {
+	if found = found && !record.IsMatch(); found && (record.HasSameBody(write) || (record.IsPartial() && record.IsPartOf(write))) {
 		response = &wire.Response{Reason: record.Refusal, Origin: uint32(l.turn.Region), Timestamp: record.Timestamp, HoldDeadline: record.GetAgreedDeadline()}
 		if record.IsTransactionPart() {
 			response.Payment = &pb.Payment{Transaction: record.DecodeTransaction()}

@@ -20,7 +20,7 @@ import (
 // serveWrite takes a write through its steps: forward it to the owner of its ID or resolve its payees, propose it,
 // borrow or pass a barrier if the ledger cannot execute it yet, and wait for its credits to watched accounts.
 func (l *Leader) serveWrite(operation *call.Operation) {
-	switch {
+	switch operation.ProposesMatch = false; {
 	case l.ledger.GetPendingSplit() != nil:
 		l.pausedWrites = append(l.pausedWrites, operation)
 	case l.turn.Cluster.IsClosed(l.turn.Region) && operation.Replay == nil:
@@ -129,6 +129,9 @@ func (l *Leader) proposeWrite(operation *call.Operation, refusal pb.Reason, rese
 			write.UncoveredAmount = operation.UncoveredAmount
 		}
 	}
+	if operation.ProposesMatch {
+		write.Refusal, write.MatchedRegion = postings.RefusalMatched, operation.MatchedRegion
+	}
 	if err := l.ledger.CollectEvidence(write, l.archiving.GetHorizon()); err != nil {
 		// The write starts over in a later turn, since the borrower may be the caller.
 		l.reader.AwaitArchive(err, func(error) {
@@ -195,7 +198,7 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 		return
 	}
 	if result.Outcome == ledger.Matched {
-		l.finishMatchedWrite(operation, int(result.MatchedRegion))
+		l.finishMatchedWrite(operation, result)
 		return
 	}
 	if result.Outcome == ledger.Retiring {
@@ -293,12 +296,16 @@ func (l *Leader) replyFromHistory(operation *call.Operation) bool {
 }
 
 // findOutcome returns the answer to a write or a payment lookup from this replica's history, or nil if that does not
-// have the ID, or has only a part of the write. For a confirmed transfer it sets the shards of operation.ResolvedPayees.
+// have the ID, or has only a part of the write. For a confirmed transfer it sets the shards of operation.ResolvedPayees. Only
+// replyWithOutcome may send the answer, which can be that of describeMatch.
 func (l *Leader) findOutcome(operation *call.Operation) (*wire.Response, error) {
 	var record postings.Record
 	found, err := l.ledger.Index.FindPayment([]byte(operation.Account), l.turn.GetOwner(operation.GetWriteID()), []byte(l.getAnswerName(operation)), &record)
 	if !found || record.IsTombstone() {
 		return nil, err
+	}
+	if record.IsMatch() {
+		return l.describeMatch(operation, &record), nil
 	}
 	if record.IsPartial() && operation.Operation != wire.Operation_GET_PAYMENT {
 		if record.Kind != postings.KindRefund || operation.Replay != nil {
@@ -312,7 +319,7 @@ func (l *Leader) findOutcome(operation *call.Operation) (*wire.Response, error) 
 		if response.Payment.DuplicateOf, err = l.reader.FindOriginalID(&record); err != nil {
 			return nil, err
 		}
-	} else if !record.HasSameBody(&l.buildWrite(operation).Posting) ||
+	} else if !l.hasBodyOf(operation, &record) ||
 		(operation.Replay != nil && record.IsRefused() != (operation.Replay.Reason != pb.Reason_none)) {
 		return wire.NewFailure(wire.Code_CONFLICT, ""), nil
 	}
@@ -348,6 +355,8 @@ func (l *Leader) replyWithOutcome(operation *call.Operation, response *wire.Resp
 		l.replyConflict(operation)
 	case response.Code != wire.Code_OK:
 		l.reply(operation, response)
+	case response.Reason == postings.RefusalMatched:
+		l.followMatch(operation, int(response.Origin))
 	case int(response.Origin) != l.turn.Region:
 		l.replyAfterCut(operation, response)
 	case !l.replyAfterDecider(operation, response):

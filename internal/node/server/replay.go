@@ -133,6 +133,9 @@ const MaxUnlistedCount = 1 << 20
 
 // ConvertReplay converts to the request of the write, with its answer.
 func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request) error {
+	if source.GetRestoresMatch() {
+		return c.convertMatchReplay(source, target)
+	}
 	if err := c.ConvertOperation(source.GetDecidedRequest(), target); err != nil {
 		return err
 	}
@@ -224,6 +227,24 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 			return newFieldError("answer.timestamp", 0, "expected the timestamp or the consistency_token that the write was confirmed with")
 		}
 	}
+	return nil
+}
+
+// convertMatchReplay is ConvertReplay for restores_match.
+func (c *Converter) convertMatchReplay(source *pb.AnsweredWrite, target *wire.Request) error {
+	if err := c.ConvertOperation(source.GetRequest(), target); err != nil {
+		return err
+	}
+	sentPrefix, sentName := ids.Split(target.PaymentId)
+	prefix, name := ids.Split(source.GetAnswer().GetId())
+	region, isKnown := c.getRunningCluster().FindCommittedRegion(prefix)
+	switch {
+	case !target.IsWrite() || !target.Terms.GetMatchAnyRegion():
+		return newFieldError("restores_match", true, "expected it only for a write with match_any_region")
+	case !isKnown || prefix == sentPrefix || name != sentName:
+		return newFieldError("answer.id", source.GetAnswer().GetId(), "expected the request's ID %q with the prefix of another region", target.PaymentId)
+	}
+	target.Terms.NeedsTwoRegions, target.Replay = false, &wire.Replay{MatchedRegion: new(uint32(region))}
 	return nil
 }
 

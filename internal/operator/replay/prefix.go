@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -36,4 +39,34 @@ func expandUnansweredFollowUps(cluster *config.Cluster, regions []int, writes []
 		}
 	}
 	return expanded, nil
+}
+
+// restoreMatches replays the match record of each ID of the replayed regions that was answered with another, so that its retry gets the same
+// answer. It follows the writes, since a write that was decided under such an ID takes precedence. The lines are counted with their writes.
+func (r *replayer) restoreMatches(writes []*Write) (problems []Problem, _ error) {
+	var matches []*Write
+	isListed := map[writeKey]bool{}
+	for _, write := range writes {
+		if write.matchedRequest == nil || isListed[write.getSentKey()] {
+			continue
+		}
+		isListed[write.getSentKey()] = true
+		prefix, _ := ids.Split(write.sentID)
+		region, _ := r.cluster.FindRegion(prefix)
+		if region = new(r.cluster.GetLifecycles()).GetDecider(region); slices.Contains(r.regions, region) {
+			message := &pb.AnsweredWrite{Request: proto.CloneOf(write.matchedRequest), Answer: write.message.Answer, RestoresMatch: new(true)}
+			message.Request.SetMatchAnyRegion()
+			matches = append(matches, &Write{File: write.File, Line: write.Line, Account: write.Account, ID: write.sentID, region: region, message: message})
+		}
+	}
+	results, err := r.sendOnce(matches, false)
+	if err != nil {
+		return nil, err
+	}
+	for _, match := range matches {
+		if outcome := results[match].GetOutcome(); outcome != pb.ReplayOutcome_recorded && outcome != pb.ReplayOutcome_skipped {
+			problems = append(problems, Problem{match, outcome.String(), results[match].GetMessage()})
+		}
+	}
+	return problems, nil
 }

@@ -19,6 +19,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -69,6 +70,8 @@ type Write struct {
 	isReposted bool
 	// message lacks the answer if the request got no final one.
 	message *pb.AnsweredWrite
+	// matchedRequest is the line's request if sentID differs from ID.
+	matchedRequest *pb.Operation
 	// attempt is set if the line has a null answer or a rejection.
 	attempt *attempt
 	// unlistedFollowUps are those that the settlement of a reconciliation only counts, and survivingTimestamp is from its last result.
@@ -123,12 +126,16 @@ func Parse(cluster *config.Cluster, fileName string, input io.Reader) (writes []
 	return writes, nil
 }
 
-// IndexAnswers returns the reason of each answer in writes, by account ID and write ID.
+// IndexAnswers returns the reason of each answer in writes, by account ID and write ID. An ID that was answered with another
+// has postings.RefusalMatched.
 func IndexAnswers(writes []*Write) map[[2]string][]pb.Reason {
 	reasons := map[[2]string][]pb.Reason{}
 	for _, write := range writes {
 		if key, answer := [2]string{write.Account, write.ID}, write.message.GetAnswer(); answer != nil && write.operation != wire.Operation_OPEN {
 			reasons[key] = append(reasons[key], answer.Reason)
+			if sentKey := [2]string{write.Account, write.sentID}; write.matchedRequest != nil {
+				reasons[sentKey] = append(reasons[sentKey], postings.RefusalMatched)
+			}
 		}
 	}
 	return reasons
@@ -217,7 +224,7 @@ func newWrite(cluster *config.Cluster, message *pb.AnsweredWrite) (*Write, error
 	if err := converter.ConvertReplay(message, request); err != nil {
 		return nil, err
 	}
-	sent := request
+	sent, sentRequest := request, message.Request
 	if request.Terms.GetMatchAnyRegion() {
 		sent = new(wire.Request)
 		if err := converter.ConvertOperation(message.Request, sent); err != nil {
@@ -229,6 +236,9 @@ func newWrite(cluster *config.Cluster, message *pb.AnsweredWrite) (*Write, error
 		sentID:  cmp.Or(sent.PaymentId, sent.Account),
 		Account: request.Account, ID: cmp.Or(request.PaymentId, request.Account), operation: request.Operation, payees: request.Payees,
 		timestamp: request.Replay.GetTimestamp(), message: message, transaction: request.Terms.GetTransaction(),
+	}
+	if write.sentID != write.ID {
+		write.matchedRequest = sentRequest
 	}
 	isDebit := answer.GetStatus() == pb.Status_confirmed && slices.Contains(debitOperations, request.Operation)
 	if isDebit && request.Terms.GetHoldTimeout() != 0 {

@@ -107,6 +107,11 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 	if err != nil {
 		return nil, r.addInferredForwardings(err)
 	}
+	matchProblems, err := r.restoreMatches(writes)
+	if err != nil {
+		return nil, r.addInferredForwardings(err)
+	}
+	problems = append(problems, matchProblems...)
 	advances, err := r.listUnpaidAdvances()
 	if err != nil {
 		return nil, r.addInferredForwardings(err)

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -15,6 +16,8 @@ const RuleRepeat Rule = "repeat"
 // Message is a write with match_any_region that may be sent under any prefix. Which of its IDs are in use is known only at the end, when
 // RecordCopy passes them to the other rules as ordinary writes.
 type Message struct {
+	// MayPrecedeVersion7 means that a region may serve it without match records, and post no tombstone beside a refusal.
+	MayPrecedeVersion7 bool
 	// write has IDs without a prefix, which start with the dot.
 	write  Write
 	parent *Message
@@ -111,19 +114,25 @@ func (c *Checker) listConfirmedCopies(m *Message) (copies []*pb.Payment) {
 	return copies
 }
 
-// listEarlyVoids returns, by hold, the confirmed voids that have preceded any hold with their prefix, and so have left a tombstone.
+// listEarlyVoids returns, by hold, the confirmed voids that have found no confirmed hold with their prefix, and so have left a tombstone.
 func (c *Checker) listEarlyVoids() map[*Message][]*pb.Payment {
 	voids := map[*Message][]*pb.Payment{}
 	for _, m := range c.messages {
 		for _, void := range c.listConfirmedCopies(m) {
 			if prefix, _ := ids.Split(void.GetId()); void.GetKind() == pb.PaymentKind_hold_void {
-				if hold := m.parent.copies[prefix]; hold == nil || hold.GetTime().AsTime().After(void.GetTime().AsTime()) {
+				if hold := m.parent.copies[prefix]; hold.GetStatus() != pb.Status_confirmed || hold.GetTime().AsTime().After(void.GetTime().AsTime()) {
 					voids[m.parent] = append(voids[m.parent], void)
 				}
 			}
 		}
 	}
 	return voids
+}
+
+// mayLackTombstone reports whether an early void of the hold m has followed a refusal of m, possibly below cluster version 7.
+func (m *Message) mayLackTombstone(void *pb.Payment) bool {
+	prefix, _ := ids.Split(void.GetId())
+	return m.MayPrecedeVersion7 && m.copies[prefix] != nil && m.copies[prefix].GetTime().AsTime().Before(void.GetTime().AsTime())
 }
 
 // CheckRepeats follows the last RecordCopy. feeds has, by region, the whole feed of each that is a member.
@@ -139,14 +148,18 @@ func (c *Checker) CheckRepeats(feeds map[int][]*pb.Payment) {
 }
 
 func (c *Checker) checkMessageAnswers(m *Message) {
+	firstAnswerIDs := map[string]string{}
 	for _, answer := range m.answers {
 		write := answer.result.GetWrite()
 		prefix, _ := ids.Split(write.GetId())
+		firstAnswerIDs[answer.prefix] = cmp.Or(firstAnswerIDs[answer.prefix], write.GetId())
 		switch stored := m.copies[prefix]; {
 		case stored == nil || stored.GetReason() != write.GetReason() || stored.GetTime().AsTime().UnixNano() != int64(write.GetTimestamp()):
 			c.violations.addViolation(RuleRepeat, "%s%s got {%v}, but that ID has {%v}", answer.prefix, m.write.ID, write, stored)
-		case m.parent == nil && prefix != answer.prefix && c.options.Regions[answer.attempt.Region] == answer.prefix && m.copies[answer.prefix] != nil:
-			c.violations.addViolation(RuleRepeat, "the owner of {%v} has also answered it with {%v}", m.copies[answer.prefix], write)
+		case (m.parent == nil || !m.MayPrecedeVersion7) && prefix != answer.prefix && m.copies[answer.prefix] != nil:
+			c.violations.addViolation(RuleRepeat, "the request of {%v} was also answered with {%v}", m.copies[answer.prefix], write)
+		case !m.MayPrecedeVersion7 && write.GetId() != firstAnswerIDs[answer.prefix]:
+			c.violations.addViolation(RuleRepeat, "%s%s was answered with %s, and then with {%v}", answer.prefix, m.write.ID, firstAnswerIDs[answer.prefix], write)
 		}
 	}
 }
@@ -171,6 +184,10 @@ func (c *Checker) checkMessageCopies(m *Message, earlyVoids map[*Message][]*pb.P
 	}
 }
 
+func getDuplicateID(write *pb.Payment) string {
+	return write.GetAccountId() + "/duplicate/" + write.GetId()
+}
+
 // checkDuplicates requires exactly the expected duplicate changes, each after the writes that it is about. It also requires that region
 // has confirmed no copy after another, or an early void, had arrived there.
 func (c *Checker) checkDuplicates(region int, feed []*pb.Payment, earlyVoids map[*Message][]*pb.Payment) {
@@ -187,7 +204,7 @@ func (c *Checker) checkDuplicates(region int, feed []*pb.Payment, earlyVoids map
 		}
 	}
 	requireDuplicate := func(write *pb.Payment, suffix string, relatedIDs []string) {
-		changeID := write.GetAccountId() + "/duplicate/" + write.GetId() + suffix
+		changeID := getDuplicateID(write) + suffix
 		change := surplus[changeID]
 		if delete(surplus, changeID); change.GetId() != write.GetId() || !slices.Contains(relatedIDs, change.GetRelatedId()) ||
 			positions[changeID] < positions[write.GetChangeId()] || change.GetTime().AsTime().Before(write.GetTime().AsTime()) {
@@ -196,18 +213,21 @@ func (c *Checker) checkDuplicates(region int, feed []*pb.Payment, earlyVoids map
 	}
 	for _, m := range c.messages {
 		var earlierIDs []string
+		certainVoids := slices.DeleteFunc(slices.Clone(earlyVoids[m]), m.mayLackTombstone)
 		confirmed := c.listConfirmedCopies(m)
 		for _, stored := range confirmed {
 			if len(earlierIDs) > 0 {
 				requireDuplicate(stored, "", earlierIDs)
 			}
 			for _, void := range earlyVoids[m] {
-				requireDuplicate(stored, "/"+void.GetRelatedId(), []string{void.GetRelatedId()})
+				if suffix := "/" + void.GetRelatedId(); slices.Contains(certainVoids, void) || surplus[getDuplicateID(stored)+suffix] != nil {
+					requireDuplicate(stored, suffix, []string{void.GetRelatedId()})
+				}
 			}
 			earlierIDs = append(earlierIDs, stored.GetId())
 		}
 		own := m.copies[c.options.Regions[region]]
-		for _, other := range slices.Concat(confirmed, earlyVoids[m]) {
+		for _, other := range slices.Concat(confirmed, certainVoids) {
 			if own.GetStatus() == pb.Status_confirmed && positions[other.GetChangeId()] < positions[own.GetChangeId()] {
 				report("has {%v} before its own {%v}", other, own)
 			}

@@ -337,7 +337,7 @@ var plantedBugs = []plantedBug{
 		{"core/ledger/hold.go", "case options&postings.AllowExcess != 0 && !l.Index.IsEnded(&hold):", "case options&postings.AllowExcess != 0:"},
 	}},
 	{"confirm_hold_after_void", "", []substitution{
-		{"core/ledger/missing_hold.go", "; found || err != nil {", "; found || err == nil {"},
+		{"core/ledger/missing_hold.go", "if err != nil || found && !mayCrossHold {", "if err != nil || found && !mayCrossHold || !found {"},
 	}},
 	{"adjust_ignores_captures", "", []substitution{
 		{"core/ledger/hold.go", "max(0, totals.Amount-captured)", "totals.Amount"},

@@ -5,8 +5,15 @@ func init() {
 		plantedBug{"repeat_is_decided_anew", "", []substitution{
 			{"core/ledger/repeat.go", "case match.IsFound:", "case match.IsFound && !match.IsConfirmed:"},
 		}},
+		plantedBug{"any_region_selects_prefix", "", []substitution{
+			{"core/shard/prefix.go", "if l.turn.GetOwner(operation.PaymentId) != l.turn.Region || !isFollowUp &&", "if !isFollowUp &&"},
+			{"core/shard/prefix.go", "l.turn.ClusterVersion < version.V7:", "l.turn.ClusterVersion < version.V7 || l.turn.GetOwner(operation.PaymentId) != l.turn.Region:"},
+		}},
+		plantedBug{"match_is_not_recorded", "", []substitution{
+			{"core/ledger/repeat.go", "if l.version < version.V7 && !write.IsMatch() {", "if l.version >= version.V6 {"},
+		}},
 		plantedBug{"hold_ignores_foreign_tombstone", "", []substitution{
-			{"core/ledger/repeat.go", "case match.HasTombstone &&", "case false && match.HasTombstone &&"},
+			{"core/ledger/repeat.go", "case (match.HasTombstone ||", "case false && (match.HasTombstone ||"},
 		}},
 		plantedBug{"follow_up_ignores_unreachable_owner", "", []substitution{
 			{"core/shard/prefix.go", "				failure = response\n", ""},
@@ -19,6 +26,9 @@ func init() {
 		}},
 	)
 	scenarioBugs = append(scenarioBugs,
+		plantedBug{"refusal_prevents_tombstone", "", []substitution{
+			{"core/ledger/missing_hold.go", "&& record.IsRefused() &&", "&& record.IsMatch() &&"},
+		}},
 		plantedBug{"repeat_ignores_refusal", "", []substitution{
 			{"core/ledger/repeat.go", "case match.IsFound:", "case match.IsConfirmed:"},
 		}},

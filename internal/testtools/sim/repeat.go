@@ -87,8 +87,9 @@ func (t *repeatTraffic) recordMessage(write checker.Write, parent *checker.Messa
 	if write.ID = fmt.Sprint("rrn", len(t.messages)); t.s.random.drawChance(0.3) {
 		_, write.ID = ids.Split(t.s.mintOrderedID(0))
 	}
-	t.messages = append(t.messages, t.s.checker.RecordMessage(write, parent, t.s.now))
-	return t.messages[len(t.messages)-1]
+	message := t.s.checker.RecordMessage(write, parent, t.s.now)
+	message.MayPrecedeVersion7, t.messages = t.s.scenario.cluster.GetClusterVersion() < version.V7, append(t.messages, message)
+	return message
 }
 
 // sendMessage sends message at once, and repeats it so soon that the copies cross, or so late that they may be archived.
@@ -99,10 +100,20 @@ func (t *repeatTraffic) sendMessage(message *checker.Message) {
 	}
 }
 
+// sendAttempt sends message to one region. Its client may then retry the same request in the others, as after a lost answer.
 func (t *repeatTraffic) sendAttempt(message *checker.Message) {
 	s, region := t.s, t.drawRegion()
 	prefix := s.scenario.topology.Regions[drawElement(s.random, region, region, region, region, t.drawPrefixRegion())]
-	write := message.GetWrite(prefix)
+	if t.sendRequest(message, prefix, region); !s.random.drawChance(0.2) {
+		return
+	}
+	for other := range s.countServingRegions() {
+		s.client.scheduleLoad(drawLogUniform(s.random, 10*time.Millisecond, 4*time.Second), func() { t.sendRequest(message, prefix, s.getServingRegion(other)) })
+	}
+}
+
+func (t *repeatTraffic) sendRequest(message *checker.Message, prefix string, region int) {
+	s, write := t.s, message.GetWrite(prefix)
 	operation := s.checker.BuildOperation(write)
 	if operation.SetMatchAnyRegion(); s.random.drawChance(0.05) && min(s.countLastingRegions(), s.countServingRegions()) > 1 {
 		operation.SetDurability(pb.Durability_two_regions)

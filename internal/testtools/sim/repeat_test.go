@@ -95,8 +95,8 @@ func TestRepeatOfEveryKindGetsTheFirstOutcome(t *testing.T) {
 	require.Empty(t, f.listDuplicates(regionEU))
 
 	require.EqualValues(t, codes.AlreadyExists, f.executeMessage(regionEU, `deposit {account_id: "sa.a" id: "@.in" amount: 8}`).GetError().GetCode())
-	f.confirmWrites(regionEU, `deposit {account_id: "sa.a" id: "eu.in" amount: 7}`, `deposit {account_id: "sa.a" id: "eu.plain" amount: 1}`,
-		`deposit {account_id: "sa.a" id: "eu.other" amount: 1}`)
+	f.confirmWrites(regionEU, `deposit {account_id: "sa.a" id: "eu.plain" amount: 1}`, `deposit {account_id: "sa.a" id: "eu.other" amount: 1}`)
+	f.confirmWrites(regionSA, `deposit {account_id: "sa.a" id: "sa.in" amount: 7}`)
 	f.requireBalance(regionUS, "sa.a", 895+9)
 	f.requireAnswer(regionUS, `deposit {account_id: "sa.a" id: "@.plain" amount: 1}`, "eu.plain")
 	f.requireAnswer(regionUS, `deposit {account_id: "sa.a" id: "@.other" amount: 2}`, "us.other")
@@ -211,8 +211,9 @@ func TestReplayKeepsThePrefixOfEachAnswer(t *testing.T) {
 				`capture_hold {account_id: "us.a" id: "eu.bill" hold_id: "eu.auth" amount: 20 keep_open: true}`,
 				`deposit {account_id: "us.a" id: "eu.in" amount: 7}`,
 			} {
-				operation := f.parseMessage(regionUS, text)
-				record = append(record, &replayedWrite{operation: operation}, &replayedWrite{operation: operation, answer: f.executeMessage(regionUS, text).GetWrite()})
+				// A request with the prefix of eu gets the answer that eu would have passed on from us, just before the partition.
+				operation, answer := f.parseMessage(regionUS, text), f.executeMessage(regionUS, strings.ReplaceAll(text, `"eu.`, `"us.`)).GetWrite()
+				record = append(record, &replayedWrite{operation: operation}, &replayedWrite{operation: operation, answer: answer})
 			}
 			record = append(record, &replayedWrite{operation: f.parseMessage(regionEU, `void_hold {account_id: "us.a" id: "@.unsent" hold_id: "@.auth"}`)})
 			restore(f)

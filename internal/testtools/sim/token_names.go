@@ -69,7 +69,7 @@ func (s *simulation) authenticateReplay(request *wire.Request) {
 
 func (s *simulation) checkTokenName(request *wire.Request, answer *pb.WriteResponse) {
 	key := newTokenNameKey(request)
-	if request.Terms.GetMatchAnyRegion() {
+	if key.paymentID != "" { // With match_any_region, in this attempt or an earlier one, the answer may have another prefix.
 		key.paymentID = answer.GetId()
 	}
 	r := s.tokenNames.writes[key]

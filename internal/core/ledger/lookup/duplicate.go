@@ -22,6 +22,11 @@ type Copy struct {
 	link             postings.Link
 }
 
+// hasSameID reports whether c and other, which have one name, are both the write or both a tombstone under one prefix.
+func (c *Copy) hasSameID(other Copy) bool {
+	return c.Region == other.Region && c.IsRefused() == other.IsRefused()
+}
+
 func compareCopies(a, b Copy) int {
 	return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.Region, b.Region))
 }
@@ -70,7 +75,7 @@ func (x *Index) listCopies(own *Copy) (copies []Copy, missErr error) {
 				return err
 			}
 			if isCopy && other.Origin == origin && other.PaymentName.IsEqual(name) && bytes.Equal(other.AccountID, own.AccountID) &&
-				(own.IsRefused() || other.IsRefused() || isRepeatedBy(&other.Posting, &own.Posting)) {
+				(own.IsRefused() || other.IsRefused() || other.IsRepeatedBy(&own.Posting)) {
 				copies = append(copies, other)
 			}
 		}
@@ -106,13 +111,13 @@ func (x *Index) ListNewDuplicates(record *postings.Record, link postings.Link) (
 	}
 	copies, err := x.listCopies(&own)
 	// A replay may post a write again.
-	if err != nil || slices.ContainsFunc(copies, func(other Copy) bool { return other.Region == own.Region && other.IsRefused() == own.IsRefused() }) {
+	if err != nil || slices.ContainsFunc(copies, own.hasSameID) {
 		return nil, err
 	}
 	hasConfirmedCopy := false
-	for _, other := range copies {
+	for index, other := range copies {
 		switch {
-		case other.Region == own.Region:
+		case other.Region == own.Region, slices.ContainsFunc(copies[:index], other.hasSameID):
 		case own.IsRefused() != other.IsRefused():
 			pair := Duplicate{own, other}
 			if own.IsRefused() {

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"bytes"
+	"cmp"
 
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
@@ -29,19 +30,24 @@ func (x *Index) searchDeciders(inherited []byte, find func(origin int, name []by
 
 // findInheritedPayment is FindPayment for an inherited name. The names in record are as a successor would have stored them.
 func (x *Index) findInheritedPayment(accountID, inherited []byte, record *postings.Record) (bool, error) {
-	// A later decider's refusal of the hold supersedes a tombstone, so that is the result only if no origin has another.
-	tombstoneOrigin, tombstoneName := -1, postings.Name{}
+	// A later decider may have superseded a tombstone or a match record, so those are the result only if no origin has an outcome.
+	var fallback *postings.Record
+	hasTombstone := false
 	found, err := x.searchDeciders(inherited, func(origin int, name []byte) (bool, error) {
 		stored := postings.NewName(name)
 		found, err := x.findPaymentOfOrigin(accountID, origin, &stored, record)
-		if found && record.IsTombstone() {
-			tombstoneOrigin, tombstoneName, found = origin, stored, false
+		if hasTombstone = hasTombstone || found && record.HasTombstone(); !found || getPrecedence(record) == outcomePrecedence {
+			return found, err
 		}
-		return found, err
+		if fallback == nil || cmp.Or(cmp.Compare(getPrecedence(record), getPrecedence(fallback)), cmp.Compare(record.Timestamp, fallback.Timestamp)) > 0 {
+			fallback = new(*record)
+		}
+		return false, nil
 	})
-	if !found && err == nil && tombstoneOrigin >= 0 {
-		found, err = x.findPaymentOfOrigin(accountID, tombstoneOrigin, &tombstoneName, record)
+	if !found && err == nil && fallback != nil {
+		found, *record = true, *fallback
 	}
+	record.HidesTombstone = hasTombstone
 	if related := record.GetRelatedName(); found && len(related) > 0 && !postings.IsInheritedName(related) {
 		record.ReplaceRelatedName([]byte(postings.NewInheritedName(record.Origin, string(related))))
 	}

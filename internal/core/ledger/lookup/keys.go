@@ -131,10 +131,10 @@ func (x *Index) FindKeyedPayment(key *Key, accountID []byte, name *postings.Name
 		return record.IsRequested() && record.Origin == key.origin &&
 			record.PaymentName.IsEqual(name) && string(recordAccountID) == string(accountID)
 	}
-	record.AnswerTimestamp, record.TokenTimestamp = 0, 0
+	record.AnswerTimestamp, record.TokenTimestamp, record.HidesTombstone = 0, 0, false
 	found, err := x.findRecord(*key, record, matches)
-	// A hold that a replay has reopened has a later part, whatever the role of its first. So may a tombstone.
-	if found != 0 && (record.Role != 0 || (record.Kind == postings.KindHold && len(x.candidates) > 1)) {
+	// A hold that a replay has reopened has a later part, whatever the role of its first. So may a tombstone and a match record.
+	if found != 0 && (record.Role != 0 || ((record.Kind == postings.KindHold || record.IsMatch()) && len(x.candidates) > 1)) {
 		err = x.mergeParts(*key, record, matches)
 	}
 	return found != 0 && err == nil, err

@@ -12,11 +12,12 @@ type Match struct {
 	Region               int
 	// HasConflict means that a write with MatchAnyRegion has another body.
 	HasConflict bool
-	// HasTombstone means that a void has preceded a hold with the name.
-	HasTombstone bool
+	// HasTombstone means that a void has preceded a hold with the name, and HasHiddenTombstone the same for an ID that has another record too.
+	HasTombstone, HasHiddenTombstone bool
 }
 
-// FindMatch takes a write that origin decides. It makes one lookup for each other prefix, also after an archive.Miss.
+// FindMatch takes a write that origin decides. It makes one lookup for each other prefix, also after an archive.Miss. A match record
+// is no copy, since the write that it leads to has its own.
 func (x *Index) FindMatch(write *postings.Posting, origin int) (match Match, missErr error) {
 	ownRegion, ownName := origin, write.PaymentName
 	if postings.IsInheritedName(ownName.Text) {
@@ -35,20 +36,16 @@ func (x *Index) FindMatch(write *postings.Posting, origin int) (match Match, mis
 			name = postings.NewName([]byte(postings.NewInheritedName(region, name.String())))
 		}
 		found, err := x.FindNamedPayment(write.AccountID, region, &name, &record)
+		match.HasHiddenTombstone = match.HasHiddenTombstone || found && record.HidesTombstone
 		switch missErr = archive.SelectError(missErr, err); {
-		case !found:
+		case !found || record.IsMatch():
 		case record.IsTombstone():
 			match.HasTombstone = true
-		case !isRepeatedBy(&record.Posting, write):
+		case !record.IsRepeatedBy(write):
 			match.HasConflict = match.HasConflict || record.MatchAnyRegion
 		case !match.IsFound || !record.IsRefused() && (!match.IsConfirmed || record.GetSortKey().Compare(earliest) < 0):
 			match.IsFound, match.IsConfirmed, match.Region, earliest = true, !record.IsRefused(), region, record.GetSortKey()
 		}
 	}
 	return match, missErr
-}
-
-func isRepeatedBy(first, repeat *postings.Posting) bool {
-	first, repeat = first.OmitPrefix(), repeat.OmitPrefix()
-	return first.IsPartial() && first.IsPartOf(repeat) || first.HasSameBody(repeat)
 }

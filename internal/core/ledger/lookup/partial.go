@@ -8,20 +8,36 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
+// getPrecedence orders the records of one ID. An outcome hides a match record, and both hide a tombstone.
+func getPrecedence(record *postings.Record) int {
+	switch {
+	case record.IsTombstone():
+		return 0
+	case record.IsMatch():
+		return 1
+	default:
+		return outcomePrecedence
+	}
+}
+
+const outcomePrecedence = 2
+
 // mergeParts replaces record, which is one of several postings that satisfy matches, with the write that they form.
 func (x *Index) mergeParts(key Key, record *postings.Record, matches func() bool) error {
 	var parts []postings.Record
+	precedence, hasTombstone := 0, false
 	_, err := x.findRecord(key, record, func() bool {
 		if matches() {
-			parts = append(parts, *record)
+			parts, precedence, hasTombstone = append(parts, *record), max(precedence, getPrecedence(record)), hasTombstone || record.IsTombstone()
 		}
 		return false
 	})
 	if err != nil {
 		return err
 	}
-	if len(parts) > 1 {
-		parts = slices.DeleteFunc(parts, func(part postings.Record) bool { return part.IsTombstone() })
+	parts = slices.DeleteFunc(parts, func(part postings.Record) bool { return getPrecedence(&part) < precedence })
+	for index := range parts {
+		parts[index].HidesTombstone = hasTombstone
 	}
 	slices.SortFunc(parts, func(a, b postings.Record) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	newestTimestamp := parts[len(parts)-1].Timestamp

@@ -74,7 +74,7 @@ func (d *NameDigest) AddPosting(posting *Posting, sign int64) {
 			d.AddDigest(names, sign)
 		}
 		return
-	case posting.IsTombstone() || posting.isReplayCommandRefusal():
+	case posting.IsTombstone() || posting.IsMatch() || posting.isReplayCommandRefusal():
 		return
 	case posting.IsRefused() && posting.Kind.HasRefusalsInDigest():
 		d.addName(&posting.PaymentName, posting.Timestamp, sign)

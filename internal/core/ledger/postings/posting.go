@@ -75,6 +75,8 @@ type Posting struct {
 	MatchAnyRegion bool
 	// Role is set on the postings that result from a restore.
 	Role RepairRole
+	// MatchedRegion is set in a match record; see IsMatch.
+	MatchedRegion uint8
 	// Refusal is set on a refused payment, which has no effect and no Account.
 	Refusal   pb.Reason
 	Timestamp cut.Timestamp
@@ -122,7 +124,9 @@ func (p *Posting) AppendFields(buffer []byte, hasTimestamp bool) []byte {
 	buffer[kindIndex] |= hasFlagsBit
 	buffer = p.appendFlags(buffer, flags)
 	if flags&flagRefusal != 0 {
-		buffer = append(buffer, byte(ToStoredReason(p.Refusal)))
+		if buffer = append(buffer, byte(ToStoredReason(p.Refusal))); p.IsMatch() {
+			buffer = append(buffer, p.MatchedRegion)
+		}
 	}
 	if flags&flagAccountID != 0 {
 		buffer = codec.AppendBytes(buffer, p.AccountID)
@@ -165,7 +169,9 @@ func (p *Posting) ReadFields(reader *codec.Reader, hasTimestamp bool) {
 	}
 	p.LocalOnly, p.OpensFrozen, p.CrossRegion = flags&flagLocalOnly != 0, flags&flagOpensFrozen != 0, flags&flagCrossRegion != 0
 	if p.MatchAnyRegion = flags&flagMatchAnyRegion != 0; flags&flagRefusal != 0 {
-		p.Refusal = ReadReason(reader)
+		if p.Refusal = ReadReason(reader); p.IsMatch() {
+			p.MatchedRegion = uint8(reader.ReadUvarint(config.MaxRegions - 1))
+		}
 	}
 	if flags&flagAccountID != 0 {
 		p.AccountID = reader.ReadBytes()

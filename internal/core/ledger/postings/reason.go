@@ -33,6 +33,7 @@ const (
 	reasonPayeeMismatch        StoredReason = 16
 	reasonAccountClosed        StoredReason = 17
 	reasonSuccessorClosed      StoredReason = 18
+	reasonMatched              StoredReason = 19
 )
 
 var apiReasons = [...]pb.Reason{
@@ -55,6 +56,7 @@ var apiReasons = [...]pb.Reason{
 	reasonPayeeMismatch:        pb.Reason_payee_mismatch,
 	reasonAccountClosed:        pb.Reason_account_closed,
 	reasonSuccessorClosed:      pb.Reason_successor_closed,
+	reasonMatched:              RefusalMatched,
 }
 
 // ToStoredReason panics if apiReasons lacks reason, which a test rules out for every value of the API.

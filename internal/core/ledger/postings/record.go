@@ -48,6 +48,8 @@ type Record struct {
 	Ordinal uint64
 	// StreamHash is the running hash of the origin's stream after the posting.
 	StreamHash uint32
+	// HidesTombstone means that the ID also has a tombstone. Only a lookup by name sets it, and nothing stores it.
+	HidesTombstone bool
 	// AnswerTimestamp is the timestamp for the answer to a retry, if that is not Timestamp. Only a lookup by name sets it, and nothing stores it.
 	AnswerTimestamp cut.Timestamp
 	// TokenTimestamp is 0, or the timestamp of a hold's newest part, which the consistency token of that answer must cover.
@@ -71,6 +73,9 @@ func (r *Record) DecodeWholeRecord(encoded []byte) error {
 	}
 	return r.DecodeStreamRecord(encoded)
 }
+
+// HasTombstone reports whether the ID of r, which a lookup by name has found, has a tombstone.
+func (r *Record) HasTombstone() bool { return r.HidesTombstone || r.IsTombstone() }
 
 // GetShareChange returns what r adds to the sum of its account's shares.
 func (r *Record) GetShareChange() (change int64) {

@@ -35,6 +35,9 @@ type Operation struct {
 	CrossRegion bool
 	// IsRedirected means that Request is a copy of the caller's, with another prefix.
 	IsRedirected bool
+	// ProposesMatch means that the write is proposed as a match record, which leads to the prefix of MatchedRegion.
+	ProposesMatch bool
+	MatchedRegion uint8
 	// WaitedMs is that of the wire.Call.
 	WaitedMs uint32
 
