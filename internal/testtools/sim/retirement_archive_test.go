@@ -41,3 +41,78 @@ func TestOnlyARegionThatFindsAllArchivedIDsBecomesASuccessor(t *testing.T) {
 	refused.waitUntilFinished()
 	f.requireRetriesAndConflicts(regionSA)
 }
+
+// startMirrorFixture has us, whose mirror is in eu, and sa. No scrub closes a gap.
+func startMirrorFixture(t *testing.T) (*archiveFixture, retirementFixture) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, func(s *scenario) {
+		useRegions(3)(s)
+		s.tuning.ScrubInterval = time.Hour
+	})
+	f.checker = checker.New(checker.Options{Regions: f.scenario.topology.Regions})
+	f.confirmWrites(regionEU, `void_hold {account_id: "eu.payer" hold_id: "eu.hold" id: "eu.void"}`)
+	f.confirmWrites(regionSA, `void_hold {account_id: "sa.payer" hold_id: "sa.hold" id: "sa.void"}`)
+	return f, retirementFixture{f.apiFixture}
+}
+
+// requireMirrorIn checks the store of region for each segment that a replica of us has deleted.
+func (f *archiveFixture) requireMirrorIn(region int) {
+	for _, target := range f.listReplicas(regionUS) {
+		for number := range f.getProgress(target).DeletedCount {
+			segment, err := target.process.host.GetLedger(0).History.DescribeSegment(number)
+			require.NoError(f.t, err)
+			for _, part := range segment.ListMirrorParts() {
+				require.NotNil(f.t, f.regions[region].store.objects[part.GetMirrorName(regionUS)], part.GetMirrorName(regionUS))
+			}
+		}
+	}
+}
+
+// The first attempt leaves a prefix of the mirror in sa, as a region has after one that was added has kept the mirror.
+func TestMirrorLeavesARegionWhoseRetirementIsRepeated(t *testing.T) {
+	f, retirements := startMirrorFixture(t)
+	for range 3 {
+		f.requireDeletion(f.listReplicas(regionUS)...)
+	}
+	setLifecycle := func(change func(next *config.Cluster)) {
+		next, p := f.cluster.NewSuccessor(), f.drawServer(regionUS).process
+		change(next)
+		p.enqueueInput(func() { f.operator.applySettings(p, next) })
+		f.runFor(20 * time.Second)
+	}
+	setLifecycle(func(next *config.Cluster) { require.NoError(t, next.StartRetirement(regionEU, regionSA)) })
+	f.requireMirrorIn(regionSA)
+	setLifecycle(func(next *config.Cluster) { next.AbortRetirement(regionEU) })
+	f.requireDeletion(f.listReplicas(regionUS)...)
+	retirements.startRetirement(regionEU, regionSA).waitUntilFinished()
+	f.requireMirrorIn(regionSA)
+}
+
+func TestMirrorLeavesARetiringRegionThatHasStoodInForTheNext(t *testing.T) {
+	f, retirements := startMirrorFixture(t)
+	f.failStores(storeDown, regionEU)
+	initialCount := f.getProgress(f.listReplicas(regionUS)[0]).DeletedCount
+	for range 8 {
+		f.growHistory()
+	}
+	f.runFor(30 * time.Second)
+	require.Greater(t, f.getProgress(f.listReplicas(regionUS)[0]).DeletedCount, initialCount+4)
+	f.failStores(storeHealthy, regionEU)
+	f.runFor(time.Minute)
+	for range 3 {
+		f.requireDeletion(f.listReplicas(regionUS)...)
+	}
+	retirements.startRetirement(regionSA, regionEU).waitUntilFinished()
+	f.requireMirrorIn(regionEU)
+}
+
+func TestDrainingRegionDoesNotStandInForTheNextMirror(t *testing.T) {
+	f, retirements := startMirrorFixture(t)
+	retirements.startRetirement(regionSA, regionEU).stopState = config.RegionDraining
+	f.runFor(10 * time.Second)
+	f.failStores(storeDown, regionEU)
+	for range 30 {
+		f.growHistory()
+	}
+	f.requireMirrorIn(regionEU)
+}

@@ -14,11 +14,16 @@ const (
 	mirrorScrubFactor = 2 * scrubIntervalFactor
 	// maxWriterWindow leaves most of a link to the mirrorGuard.
 	maxWriterWindow = 3
+	// passBatchSize is the number of segments that a pass queues at once, so that its probes fill the window.
+	passBatchSize = 4 * maxWriterWindow
 )
 
 // mirrorWriter copies deleted segments to the store of the next region, while its replica leads: those from before cluster version 5, and
 // those that the mirror has lost. It goes from the newest to the oldest, so a new leader finds the start of the mirror by bisection, over
 // the last part of each segment. While it has nothing to send, it scrubs the mirror.
+//
+// The bisection assumes that the next region has a suffix of the segments. That is false once another region has kept the mirror for a while, so
+// a change of the regions is followed by a pass over every segment.
 type mirrorWriter struct {
 	mirrorCopier
 
@@ -32,6 +37,11 @@ type mirrorWriter struct {
 	unsentCount int
 	// hasSentAll means that a search of this term has ended, and that all segments before its result have been sent.
 	hasSentAll bool
+
+	// needsPass means that such a pass is due. A running one has yet to confirm the first uncheckedCount segments, of which the last
+	// queuedCheckCount are in the queue. It continues in the replica's next term.
+	needsPass                        bool
+	uncheckedCount, queuedCheckCount int
 
 	// incomplete has the segments with a part that neither store had, or that the mirror did not keep.
 	// They take every second turn of the scrub, until a repair succeeds.
@@ -50,6 +60,8 @@ func (w *mirrorWriter) handleTick(isLeader bool) {
 		w.restartSearch()
 	case len(w.queue) > 0:
 		w.mirrorCopier.handleTick(isLeader)
+	case w.needsPass || w.uncheckedCount > 0:
+		w.continuePass()
 	case w.searchTime == 0 || (w.unsentCount == 0 && w.turn.Now >= w.searchTime):
 		w.searchStart, w.searchLimit, w.searchTime = 0, deletedCount, w.turn.Now+mirrorSearchInterval
 		w.unsentCount = min(1, deletedCount)
@@ -65,7 +77,21 @@ func (w *mirrorWriter) handleTick(isLeader bool) {
 	}
 }
 
-func (w *mirrorWriter) restartSearch() { w.searchTime, w.queue, w.hasSentAll = 0, nil, false }
+func (w *mirrorWriter) restartSearch() {
+	w.searchTime, w.queue, w.hasSentAll, w.queuedCheckCount = 0, nil, false, 0
+}
+
+// continuePass requires an empty queue. The pass extends to the horizon, up to which another replica may have deleted.
+func (w *mirrorWriter) continuePass() {
+	if w.uncheckedCount -= w.queuedCheckCount; w.needsPass {
+		progress := w.ledger.History.GetArchiveProgress()
+		w.needsPass, w.uncheckedCount = false, max(progress.Horizon, progress.DeletedCount)
+	}
+	w.queuedCheckCount = min(w.uncheckedCount, passBatchSize)
+	for offset := range w.queuedCheckCount {
+		w.addSegment(w.uncheckedCount - 1 - offset)
+	}
+}
 
 func (w *mirrorWriter) markIncomplete(number int) {
 	if !slices.Contains(w.incomplete, number) {

@@ -36,6 +36,8 @@ type mirrorCalls struct {
 	readerIndex, servedCount int
 	// regions is the result of listMirrorRegions at the last tick.
 	regions []int
+	// drainingLifecycle is that of the region that was draining at the last tick, or zero.
+	drainingLifecycle config.Lifecycle
 }
 
 type mirrorCall struct {
@@ -73,14 +75,34 @@ func listMirrorRegions(regions []int, topology *turn.Topology) []int {
 	return regions
 }
 
-// updateRegions reports whether the region that keeps the mirror has changed.
+// updateRegions reports whether the next region has changed, or a retirement has begun. Any region may have parts that a mirrorGuard has sent instead
+// of the next.
 func (m *mirrorCalls) updateRegions() (hasChanged bool) {
 	previous := -1
 	if m.isEnabled() {
 		previous = m.regions[0]
 	}
-	m.regions = listMirrorRegions(m.regions[:0], m.turn.Topology)
-	return m.isEnabled() && m.regions[0] != previous
+	previousLifecycle := m.drainingLifecycle
+	m.regions, m.drainingLifecycle = listMirrorRegions(m.regions[:0], m.turn.Topology), m.findDrainingLifecycle()
+	return m.isEnabled() && (m.regions[0] != previous || m.drainingLifecycle != previousLifecycle && m.drainingLifecycle != config.Lifecycle{})
+}
+
+// findDrainingLifecycle returns the Lifecycle of another region that is draining, if a third one can take the mirror, or else the zero value.
+func (m *mirrorCalls) findDrainingLifecycle() config.Lifecycle {
+	for _, region := range m.turn.OtherMembers {
+		if lifecycle := m.turn.Lifecycles[region]; lifecycle.State == config.RegionDraining && len(m.turn.OtherMembers) > 1 {
+			return lifecycle
+		}
+	}
+	return config.Lifecycle{}
+}
+
+// countWritableRegions returns the length of the prefix of regions that may take new parts. It has a retiring region only if there is no other.
+func (m *mirrorCalls) countWritableRegions() int {
+	if last := len(m.regions) - 1; last > 0 && m.turn.Lifecycles[m.regions[last]].State.IsRetiring() {
+		return last
+	}
+	return len(m.regions)
 }
 
 func (m *mirrorCalls) sendChunk(to config.NodeID, chunk *wire.MirrorChunk) {

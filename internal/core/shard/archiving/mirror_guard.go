@@ -55,7 +55,7 @@ func (g *mirrorGuard) handleTick(isLeader bool) {
 		g.addSegment(g.queuedCount)
 	}
 	g.selectRegion()
-	if g.failureCount >= config.ReplicaCount*len(g.calls.regions) && g.getDeletionLimit() < progress.Horizon {
+	if g.failureCount >= config.ReplicaCount*g.calls.countWritableRegions() && g.getDeletionLimit() < progress.Horizon {
 		g.turn.RaiseAlarm("no other region's store takes the archive's mirror, so history stays on the disk")
 	}
 	g.mirrorCopier.handleTick(isLeader)
@@ -64,7 +64,7 @@ func (g *mirrorGuard) handleTick(isLeader bool) {
 func (g *mirrorGuard) selectRegion() {
 	switch {
 	case g.failureCount > g.handledFailureCount && g.failureCount%config.ReplicaCount == 0:
-		g.regionIndex, g.fallbackEndTime = g.regionIndex+1, g.turn.Now+mirrorFallbackDuration
+		g.regionIndex, g.fallbackEndTime = (g.regionIndex+1)%g.calls.countWritableRegions(), g.turn.Now+mirrorFallbackDuration
 	case g.turn.Now >= g.fallbackEndTime:
 		g.regionIndex = 0
 	}

@@ -190,7 +190,8 @@ func (w *Worker) Tick(isLeader, isHealthy bool) {
 	w.filterChecker.handleTick(isLeader)
 	if w.mirror.calls.updateRegions() {
 		w.mirror.restartSearch()
-		w.mirrorGuard.queue, w.mirrorGuard.queuedCount = nil, 0
+		w.mirror.needsPass = true
+		w.mirrorGuard.queue, w.mirrorGuard.queuedCount, w.mirrorGuard.regionIndex = nil, 0, 0
 	}
 	w.mirror.calls.handleTick()
 	if !w.PostponesMirror {
@@ -301,10 +302,19 @@ func (w *Worker) runRetentionStep() (hasMore bool) {
 }
 
 // CountUnmirroredSegments returns, on a leader, an upper bound on the deleted segments that the store of the next region lacks.
+// It is 0 with one other region, whose retirement leaves no mirror.
 func (w *Worker) CountUnmirroredSegments() int {
 	switch mirror := &w.mirror; {
-	case w.ledger.History.GetArchive() == nil || !mirror.calls.isEnabled() || mirror.hasSentAll:
+	case w.ledger.History.GetArchive() == nil || len(w.turn.OtherMembers) < 2:
 		return 0
+	case mirror.needsPass || mirror.calls.drainingLifecycle != mirror.calls.findDrainingLifecycle():
+		return w.ledger.History.GetArchiveProgress().Horizon
+	case mirror.uncheckedCount > 0:
+		return mirror.uncheckedCount
+	case mirror.hasSentAll && mirror.isRetryDue:
+		return len(mirror.incomplete) + min(len(mirror.queue), 1)
+	case mirror.hasSentAll:
+		return len(mirror.incomplete)
 	case mirror.searchTime == 0 || mirror.searchStart < mirror.searchLimit:
 		return w.ledger.History.GetArchiveProgress().DeletedCount
 	default:
