@@ -150,7 +150,9 @@ func (r *snapshotRead) mergeAudits(responses []*wire.Response) {
 	audit.Digest = fmt.Sprintf("%016x%016x", balanceDigest, historyDigest)
 	if cutOff := r.request.CutOff; cutOff != nil {
 		audit.Digest = fmt.Sprintf("%016x", historyDigest)
-		audit.Final = new(!slices.ContainsFunc(r.cut, func(component cut.Timestamp) bool { return component < cutOff.Timestamp }))
+		// Only the shards know which regions count, and they report that from cluster version 7.
+		audit.Final = new(!slices.ContainsFunc(responses, func(response *wire.Response) bool { return !response.ShardAudit.GetIsFinal() }) ||
+			!slices.ContainsFunc(r.cut, func(component cut.Timestamp) bool { return component < cutOff.Timestamp }))
 		// Regions differ in the currencies that they know from after the cut-off.
 		audit.Totals = slices.DeleteFunc(audit.Totals, func(total *pb.CurrencyTotal) bool { return total.BalanceSum == "0" && total.NetInflow == "0" })
 	}

@@ -19,6 +19,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/progress"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 const (
@@ -153,7 +154,7 @@ func (e *exporter) readAccounts(ctx context.Context, needsAudit bool) (*Result, 
 	var audit *pb.Audit
 	if needsAudit {
 		group.Go(func() (err error) {
-			audit, err = e.fetchAudit(ctx)
+			audit, err = e.fetchFinalAudit(ctx)
 			return err
 		})
 	}
@@ -168,10 +169,23 @@ func (e *exporter) readAccounts(ctx context.Context, needsAudit bool) (*Result, 
 		result.Final, result.AccountCount = result.Final && current.isFinal, result.AccountCount+current.accountCount
 		totals.addTotals(current.totals)
 	}
-	if result.Totals, result.Audited = totals.listTotals(), result.Final && audit.GetFinal(); result.Audited {
+	if result.Totals, result.Audited = totals.listTotals(), result.Final && needsAudit; result.Audited {
 		return result, totals.compareWithAudit(audit)
 	}
 	return result, nil
+}
+
+// fetchFinalAudit repeats an audit that is not final, since a shard may apply the cut a little later than that of waitUntilFinal.
+func (e *exporter) fetchFinalAudit(ctx context.Context) (*pb.Audit, error) {
+	for deadline := time.Now().Add(e.FinalTimeout); ; timing.WaitFor(ctx, pollInterval) {
+		if audit, err := e.fetchAudit(ctx); err != nil || audit.GetFinal() {
+			return audit, err
+		}
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("the audit at %s is not final after %v, so the balances cannot be checked; check `escrowdb status`, "+
+				"and run `escrowdb cluster upgrade` if the cluster version is below %d", e.formatCutOff(), e.FinalTimeout, version.V7)
+		}
+	}
 }
 
 // fetchAudit repeats a call that times out, since each continues the audit's scan of the later changes.

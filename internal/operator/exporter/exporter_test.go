@@ -83,6 +83,7 @@ func TestFailedExportWritesNothing(t *testing.T) {
 		"the account count is 3, expected 4":                             func(l *fakeLedger) { l.accounts = l.accounts[:3] },
 		"the EUR total is 1 minor units, expected the net inflow of 0":   func(l *fakeLedger) { l.accounts[3].Balance = "1" },
 		"the USD total is 0 minor units, expected the net inflow of 922": func(l *fakeLedger) { l.accounts = l.accounts[2:] },
+		"the audit at 1970-01-01T00:00:05Z is not final":                 func(l *fakeLedger) { l.audit.Final = new(false) },
 		"are not final after":                                            func(l *fakeLedger) { l.provisionalCount.Store(100) },
 	} {
 		ledger := newFakeLedger()

@@ -7,9 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -138,4 +140,30 @@ func TestRestoreFailsBeforeTheFenceIfOnlyAnAddedRegionWithoutTheHistorySurvives(
 	err := f.catchFailure(func() { f.restoreRegion(regionUS, nil) })
 	require.ErrorContains(t, err, "pass a backup or disk from after that addition")
 	require.Zero(t, f.cluster.CountRestores())
+}
+
+func TestAuditIsFinalWithoutARetiredOrUncommittedRegion(t *testing.T) {
+	f := startBackfillFixture(t, 3, 2)
+	isAuditFinal := func(delay time.Duration) bool {
+		request := &pb.GetAuditRequest{Time: timestamppb.New(epoch.Add(f.now))}
+		f.runFor(delay)
+		return executeRead(f.apiFixture, regionUS, request, (*server.Converter).ConvertGetAudit, (*server.Converter).RenderAudit).GetFinal()
+	}
+	f.addition.startAddition()
+	f.addition.waitForState(config.RegionJoining)
+	require.True(t, isAuditFinal(5*time.Second))
+	f.addition.stopState, f.addition.abortTime = config.RegionAborted, f.now
+	f.addition.waitForState(config.RegionAborted)
+	for _, target := range f.regions[regionSA].nodes {
+		target.killProcess()
+		target.isAbsent = true
+	}
+	require.True(t, isAuditFinal(5*time.Second))
+
+	f.run.blockLinks(regionEU, regionUS)
+	require.False(t, isAuditFinal(5*time.Second))
+	f.run.changeLinkBlocks(-1, regionEU, []int{regionUS})
+	f.startRetirement(regionEU, regionUS).waitUntilFinished()
+	f.runFor(time.Second)
+	require.True(t, isAuditFinal(5*time.Second))
 }

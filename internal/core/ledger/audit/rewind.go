@@ -39,10 +39,7 @@ func (a *Auditor) StartRewind(cutOff cut.Timestamp, arrivalCount uint64) *Rewind
 
 // CanServe reports whether r is for cutOff, and snapshot covers every posting that r has examined and kept.
 func (r *Rewind) CanServe(cutOff cut.Timestamp, snapshot *Snapshot) bool {
-	isCovered := true
-	for origin := range r.auditor.history.CountOrigins() {
-		isCovered = isCovered && snapshot.Cut[origin] >= cutOff
-	}
+	isCovered := r.auditor.history.GetFloorOf(&snapshot.Cut) >= cutOff
 	return r.cutOff == cutOff && r.shards == r.auditor.accounts.GetShardMap() && (isCovered || r.examinedCount <= snapshot.Floor)
 }
 

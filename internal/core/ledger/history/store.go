@@ -82,9 +82,12 @@ func (s *Store) GetLatest(origin int) cut.Timestamp { return s.origins[origin].l
 func (s *Store) GetMarker(origin int) cut.Cut { return s.origins[origin].marker }
 
 // GetCutFloor returns the lowest component of the applied cut among this region and the members.
-func (s *Store) GetCutFloor() cut.Timestamp {
-	floor := s.cut.Vector[s.region]
-	for region, timestamp := range s.cut.Vector[:s.regionCount] {
+func (s *Store) GetCutFloor() cut.Timestamp { return s.GetFloorOf(&s.cut.Vector) }
+
+// GetFloorOf is GetCutFloor for an applied cut that may be an earlier one.
+func (s *Store) GetFloorOf(vector *cut.Vector) cut.Timestamp {
+	floor := vector[s.region]
+	for region, timestamp := range vector[:s.regionCount] {
 		// After a restore, the cut may precede the end of a retired region's stream.
 		if s.lifecycles.IsMember(region) || timestamp < s.lifecycles[region].FinalTimestamp {
 			floor = min(floor, timestamp)

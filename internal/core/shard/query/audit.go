@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/audit"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
@@ -126,6 +127,9 @@ func (a *Auditor) runStep() {
 	result, err := running.audit.RunStep(audit.AuditStepSize)
 	err = archive.IgnoreMiss(err)
 	if a.turn.RecordFailure(err); result != nil {
+		if cutOff := running.operation.CutOff; cutOff != nil && a.turn.ClusterVersion >= version.V7 {
+			result.IsFinal = a.ledger.History.GetFloorOf(new(getSnapshot(running.operation).Cut)) >= cutOff.Timestamp
+		}
 		a.reply(running.operation, &wire.Response{ShardAudit: result})
 	}
 	if result != nil || err != nil || running.operation.IsExpired(a.turn.Now) {
