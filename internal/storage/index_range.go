@@ -23,6 +23,9 @@ func (x *Index) DropRunsBelow(limit uint64) {
 // HasObsoleteRuns reports whether a checkpoint would free the space of merged runs.
 func (x *Index) HasObsoleteRuns() bool { return len(x.obsoleteNames) > 0 }
 
+// IsUnused reports whether a nil state stands for the result of Checkpoint.
+func (x *Index) IsUnused() bool { return x.covered == 0 && len(x.runs) == 0 && x.nextRunID == 0 }
+
 // FlushBelow makes GetCoveredLimit reach limit, which is above all inserted values. IsBusy must be false.
 func (x *Index) FlushBelow(limit uint64) {
 	if len(x.active.entries) > 0 {

@@ -3,7 +3,7 @@ package ledger
 import (
 	"cmp"
 
-	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage/archive"
@@ -18,8 +18,8 @@ func (l *Ledger) CollectEvidence(write *Write, horizon int) (err error) {
 
 // lookUpWrite makes every lookup that applyWrite or replayWrite may make for write.
 func (l *Ledger) lookUpWrite(write *Write) error {
-	idHash, region := accounts.HashID(write.AccountID), l.options.Region
-	err := l.Index.FindCandidates(lookup.NewPaymentKey(idHash, region, &write.PaymentName))
+	region := l.options.Region
+	err := l.Index.FindCandidates(lookup.NewPaymentKey(write.AccountID, region, &write.PaymentName))
 	if postings.IsInheritedName(write.PaymentName.Text) {
 		_, err = l.Index.FindNamedPayment(write.AccountID, region, &write.PaymentName, new(postings.Record))
 	}
@@ -27,13 +27,16 @@ func (l *Ledger) lookUpWrite(write *Write) error {
 		return err
 	}
 	if write.MatchAnyRegion {
-		_, matchErr := l.Index.FindMatch(&write.Posting, l.options.Region)
+		match, matchErr := l.Index.FindMatch(&write.Posting, l.options.Region)
+		if !match.IsFound && matchErr == nil && write.Answer == nil && l.version >= version.V7 {
+			matchErr = l.Index.CollectOmittedCopies(&write.Posting)
+		}
 		err = archive.SelectError(err, matchErr)
 	}
 	var relatedErr error
 	switch {
 	case write.Kind == postings.KindOpening && write.OpensFrozen:
-		relatedErr = l.Index.FindCandidates(lookup.NewPaymentKey(idHash, region, &openingFreezeName))
+		relatedErr = l.Index.FindCandidates(lookup.NewPaymentKey(write.AccountID, region, &openingFreezeName))
 	case write.Kind == postings.KindHold:
 		relatedErr = l.lookUpHold(write, []byte(write.PaymentName.String()))
 	case write.Kind.FollowsHold():
@@ -49,7 +52,7 @@ func (l *Ledger) lookUpWrite(write *Write) error {
 			freezes = append(freezes, write.Answer.LiftedFreezes...)
 		}
 		for _, freeze := range freezes {
-			relatedErr = cmp.Or(relatedErr, l.Index.FindCandidates(lookup.NewPaymentKey(idHash, freeze.Origin, new(postings.NewName([]byte(freeze.Name))))))
+			relatedErr = cmp.Or(relatedErr, l.Index.FindCandidates(lookup.NewPaymentKey(write.AccountID, freeze.Origin, new(postings.NewName([]byte(freeze.Name))))))
 			if l.History.GetLifecycles()[freeze.Origin].State.IsRetiring() {
 				_, err := l.findFreeze(write.AccountID, freeze, new(postings.Record))
 				relatedErr = cmp.Or(relatedErr, err)

@@ -28,7 +28,7 @@ func (l *Ledger) prefetchWrites(writes []Write) {
 			payeeKeys = append(payeeKeys, write.Payees[0].Key)
 		}
 		prefetcher.Add(&l.Accounts, write.AccountID)
-		write.prefetched.indexKey = lookup.NewPaymentKey(prefetcher.GetIDHash(index), l.options.Region, &write.PaymentName)
+		write.prefetched.indexKey = lookup.NewLocalPaymentKey(prefetcher.GetIDHash(index), l.options.Region, &write.PaymentName)
 		indexKeys[index] = write.prefetched.indexKey.IndexKey
 	}
 	l.Index.Keys.Prefetch(indexKeys[:len(writes)])

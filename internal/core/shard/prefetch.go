@@ -60,7 +60,7 @@ func (l *Leader) prefetchEvidence(requests []*wire.Request) {
 		}
 		l.nameBuffer = append(l.nameBuffer[:0], text...)
 		if name := postings.NewName(l.nameBuffer); !name.Packed.IsValid() {
-			keys = append(keys, lookup.NewPaymentKey(accounts.HashID([]byte(request.Account)), l.turn.Region, &name))
+			keys = append(keys, lookup.NewPaymentKey([]byte(request.Account), l.turn.Region, &name))
 		} else if len(keys) == 0 {
 			return // A client uses one kind of ID.
 		}

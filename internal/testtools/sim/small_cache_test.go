@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/node/server"
@@ -184,7 +183,7 @@ func TestLookupForAnotherRegionCompletesWhileTheCacheEvictsEveryPage(t *testing.
 	f.minimizeCaches()
 	// The period spans all segments, as that of one segment does in a region that seals more often.
 	name := postings.NewName([]byte("plain"))
-	key := lookup.NewPaymentKey(accounts.HashID([]byte("eu.payer")), regionEU, &name)
+	key := lookup.NewPaymentKey([]byte("eu.payer"), regionEU, &name)
 	query := &wire.KeyQuery{Origin: regionEU, Hash: key.Hash, Order: key.Order, End: f.getLeaderLedger(regionUS).History.GetHistoryFloor(regionEU)}
 	response := f.callNode(f.drawServer(regionUS), &wire.Request{Operation: wire.Operation_FIND_POSTINGS, KeyQuery: query})
 	require.Equal(t, wire.Code_OK, response.Code, response.Message)

@@ -20,7 +20,7 @@ const (
 	FileIndex
 	// FileImage is an account image.
 	FileImage
-	// FileFilter is a run of the filter.
+	// FileFilter is a run of the filter or of the rebuilt filter.
 	FileFilter
 	// FileArchive stands for the archive, in the damage that NewArchiveDamage returns.
 	FileArchive
@@ -73,7 +73,7 @@ func (f *Files) AppendFileRanges(ranges []storage.FileRange) []storage.FileRange
 	if f.images.currentFile != nil && !f.images.isLoading {
 		ranges = f.images.currentFile.AppendRanges(ranges)
 	}
-	return f.index.Filter.Index.AppendRanges(f.index.Keys.AppendRanges(ranges))
+	return f.index.RebuiltFilter.Index.AppendRanges(f.index.Filter.Index.AppendRanges(f.index.Keys.AppendRanges(ranges)))
 }
 
 // DiscardImage omits the current account image from later checkpoints. A new one is written after the next posting.

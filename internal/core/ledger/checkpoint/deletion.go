@@ -103,5 +103,6 @@ func (f *Files) setDeletedCount(count int) {
 // would lose a filter that has been loaded from the store.
 func (f *Files) NeedsCheckpoint() bool {
 	return f.history.Archive.FreedCount < f.history.Archive.DeletedCount || f.index.Filter.Index.HasObsoleteRuns() ||
-		(f.storedFilterLimit < uint64(f.history.Archive.DeletedCount) && f.index.HasCompleteFilter())
+		(f.storedFilterLimit < uint64(f.history.Archive.DeletedCount) && f.index.HasCompleteFilter()) || f.index.RebuiltFilter.Index.HasObsoleteRuns() ||
+		(f.storedRebuiltCount < f.history.Archive.DeletedCount && f.index.CountRebuiltSegments() >= f.history.Archive.DeletedCount)
 }

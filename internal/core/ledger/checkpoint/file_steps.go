@@ -30,7 +30,7 @@ var fileTaskOrder = [...]fileTask{
 // findFileTask returns the next task that can run a step, and the number of tasks before it that cannot.
 func (f *Files) findFileTask() (task fileTask, skippedCount int, found bool) {
 	isReady := [...]bool{
-		taskIndex: f.index.Keys.HasPendingStep(), taskFilter: f.index.Filter.Index.HasPendingStep(), taskSync: len(f.steps.syncs) > 0,
+		taskIndex: f.index.Keys.HasPendingStep(), taskFilter: f.findPendingFilter() != nil, taskSync: len(f.steps.syncs) > 0,
 		taskImage: f.canContinueImage(), taskImageRemoval: f.steps.imageRemover.HasPendingStep(), taskFreeHistory: f.findFreeableLog() != nil,
 		taskCompaction: f.accounts.NeedsCompaction() && f.IsCurrent(),
 	}
@@ -40,6 +40,16 @@ func (f *Files) findFileTask() (task fileTask, skippedCount int, found bool) {
 		}
 	}
 	return 0, 0, false
+}
+
+// findPendingFilter returns a filter that can run a step, or nil.
+func (f *Files) findPendingFilter() *storage.Index {
+	for _, filter := range [...]*storage.Index{f.index.Filter.Index, f.index.RebuiltFilter.Index} {
+		if filter.HasPendingStep() {
+			return filter
+		}
+	}
+	return nil
 }
 
 // findFreeableLog returns a history log that can run a step of freeing its deleted blocks, or nil.
@@ -68,7 +78,7 @@ func (f *Files) RunFileStep() error {
 	case taskIndex:
 		f.index.Keys.StartStep()
 	case taskFilter:
-		f.index.Filter.Index.StartStep()
+		f.findPendingFilter().StartStep()
 	case taskSync:
 		f.steps.syncs[0]()
 		f.steps.syncs[0], f.steps.syncs = nil, f.steps.syncs[1:]

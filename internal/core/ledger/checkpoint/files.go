@@ -87,7 +87,10 @@ func (f *Files) openFiles(stored *wire.LedgerFiles, damaged DamagedFiles) (err e
 	if f.index.Filter.Index, err = f.openIndex("filter", stored.Filter, storage.IndexOptions{IsCompact: true, DiscardRuns: damaged.Filter}); err != nil {
 		return err
 	}
-	f.storedFilterLimit = f.index.Filter.Index.GetCoveredLimit()
+	if f.index.RebuiltFilter.Index, err = f.openIndex("filter-rebuilt", stored.RebuiltFilter, storage.IndexOptions{IsCompact: true, DiscardRuns: damaged.Filter}); err != nil {
+		return err
+	}
+	f.storedFilterLimit, f.storedRebuiltCount = f.index.Filter.Index.GetCoveredLimit(), f.index.CountRebuiltSegments()
 	return f.openImage(stored.Image)
 }
 
@@ -147,13 +150,19 @@ func (f *Files) SyncFiles(done func(files []byte, release func())) {
 	var releaseIndex, releaseFilter func()
 	files.Index, releaseIndex = f.index.Keys.Checkpoint()
 	files.Filter, releaseFilter = f.index.Filter.Index.Checkpoint()
+	rebuiltFilter, releaseRebuiltFilter := f.index.RebuiltFilter.Index.Checkpoint()
+	rebuiltCount := f.index.CountRebuiltSegments()
+	if !f.index.RebuiltFilter.Index.IsUnused() { // It is below version.V7.
+		files.RebuiltFilter = rebuiltFilter
+	}
 	files.IndexRunLimits, files.DeletedSegmentCount = f.index.Keys.ListRunLimits(), uint64(f.history.Archive.DeletedCount)
 	obsoleteImages, filterLimit := f.images.obsolete, f.index.Filter.Index.GetCoveredLimit()
 	f.images.obsolete = nil
 	release := func() {
 		releaseIndex()
 		releaseFilter()
-		f.storedFilterLimit = filterLimit
+		releaseRebuiltFilter()
+		f.storedFilterLimit, f.storedRebuiltCount = filterLimit, rebuiltCount
 		f.history.FreeDeletedHistory(files)
 		for _, image := range obsoleteImages {
 			f.removeImage(image)
@@ -295,6 +304,8 @@ type Files struct {
 	isBasePinned bool
 	// storedFilterLimit is the number of segments that the filter of the last durable checkpoint covers.
 	storedFilterLimit uint64
+	// storedRebuiltCount is the same for the rebuilt filter.
+	storedRebuiltCount int
 	// replayed is the number of arrivals that accounts and index include; below GetArrivalCount while recovering.
 	replayed uint64
 	// indexed is the number of arrivals that the index included when it was opened.

@@ -55,7 +55,10 @@ func (x *Index) findArchivedItems(key Key) (items []evidenceItem, _ error) {
 		}
 		return items, nil
 	}
-	numbers, err := x.listFilterHits(storage.IndexKey{Hash: key.Hash, Order: key.time})
+	numbers, err := x.listFilterHits(key.getFilterKey())
+	if err == nil && key.wideHash != 0 {
+		numbers, err = x.appendNarrowSegmentHits(numbers, key)
+	}
 	if err == nil && key.time > x.history.Archive.FirstOrder && key.time <= history.GetTimeOrder(table.GetEnd(table.DeletedCount).Clock) {
 		// A segment indexes by time the IDs of its own period and of the one before.
 		var first int

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/core/cut"
-	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
@@ -57,9 +56,9 @@ func (x *Index) newCopy(record *postings.Record, link postings.Link) (_ Copy, is
 // a confirmed own have its body, or are tombstones.
 func (x *Index) listCopies(own *Copy) (copies []Copy, missErr error) {
 	_, text := postings.SplitStoredName(0, own.PaymentName.String())
-	plainName, idHash := postings.NewName([]byte(text)), accounts.HashID(own.AccountID)
+	plainName := postings.NewName([]byte(text))
 	search := func(origin int, name *postings.Name) error {
-		if err := x.FindCandidates(NewPaymentKey(idHash, origin, name)); err != nil {
+		if err := x.FindCandidates(NewPaymentKey(own.AccountID, origin, name)); err != nil {
 			return err
 		}
 		for _, candidate := range x.candidates {

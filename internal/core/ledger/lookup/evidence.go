@@ -167,7 +167,7 @@ func (x *Index) PrefetchEvidence(keys []Key) {
 	}
 	if x.Keys.Prefetch(buffer[:len(keys)]); x.history.Archive.DeletedCount > 0 {
 		for index, key := range keys {
-			buffer[index] = storage.IndexKey{Hash: key.Hash & storedHashMask, Order: key.time}
+			buffer[index] = key.getFilterKey()
 		}
 		x.Filter.Index.Prefetch(buffer[:len(keys)])
 	}

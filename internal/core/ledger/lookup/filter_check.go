@@ -54,14 +54,10 @@ func (x *Index) RunFilterCheckStep(check *FilterCheck) error {
 
 // countTimedKeys adds count arrivals of segment to check, from the index first.
 func (x *Index) countTimedKeys(check *FilterCheck, segment history.Segment, first, count uint64) error {
-	var previous history.Segment
-	var err error
-	if check.segmentNumber > 0 {
-		if previous, err = x.history.Archive.ReadSegment(check.segmentNumber - 1); err != nil {
-			return err
-		}
+	period, err := x.readTimedPeriod(check.segmentNumber, segment)
+	if err != nil {
+		return err
 	}
-	period := x.newTimedPeriod(previous.Start, segment.End)
 	var expiryCount, expiryHash uint64
 	err = x.history.ScanArrivals(first, count, func(record *postings.Record) error {
 		var buffer [maxKeysPerRecord]Key

@@ -9,7 +9,6 @@ import (
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
-	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
@@ -43,7 +42,7 @@ func (x *Index) findHoldBase(accountID []byte, origin int, holdName []byte, hold
 // loadRestatement sets hold.Base to the newest restatement that follows it, if there is one.
 func (x *Index) loadRestatement(accountID []byte, hold *Hold) error {
 	var part postings.Record
-	_, err := x.findRecord(NewPaymentKey(accounts.HashID(accountID), hold.Origin, &hold.PaymentName), &part, func() bool {
+	_, err := x.findRecord(NewPaymentKey(accountID, hold.Origin, &hold.PaymentName), &part, func() bool {
 		if part.IsRestatement() && part.Account == hold.Account && part.Origin == hold.Origin && part.PaymentName.IsEqual(&hold.PaymentName) &&
 			part.Offset > hold.Base.Offset {
 			hold.Base = part

@@ -19,6 +19,7 @@ type Index struct {
 	// Keys maps each Key of the local history to links.
 	Keys          *storage.Index
 	Filter        idFilter
+	RebuiltFilter rebuiltFilter
 	evidence      evidence
 	RetainedHolds RetainedHolds
 	peerLookups   peerLookups

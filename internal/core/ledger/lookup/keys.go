@@ -1,7 +1,10 @@
 package lookup
 
 import (
+	"cmp"
 	"fmt"
+
+	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
@@ -23,12 +26,32 @@ type Key struct {
 	time uint64
 	// origin is that of the key's postings, or noOrigin if other regions do not have the key.
 	origin int
+	// wideHash is 0 except in the result of NewPaymentKey. It replaces Hash in the filter keys of a segment with HasWideFilterKeys.
+	wideHash uint64
 }
 
 const noOrigin = -1
 
-// NewPaymentKey returns the key of a payment of origin on the account whose accounts.HashID is shortIDHash.
-func NewPaymentKey(shortIDHash uint32, origin int, name *postings.Name) Key {
+// NewPaymentKey returns the key of a payment of origin on an account.
+func NewPaymentKey(accountID []byte, origin int, name *postings.Name) Key {
+	key := NewLocalPaymentKey(accounts.HashID(accountID), origin, name)
+	key.setWideHash(accountID)
+	return key
+}
+
+// setWideHash takes the account of the payment. Hash has only 24 bits of its ID, so the writes with one name, such as all openings, share few values.
+func (k *Key) setWideHash(accountID []byte) {
+	k.wideHash = postings.MixHash(k.Hash, xxhash.Sum64(accountID))&storedHashMask&^anchorBit | 1
+}
+
+// getFilterKey returns the key in a filter that has wide keys.
+func (k *Key) getFilterKey() storage.IndexKey {
+	return storage.IndexKey{Hash: cmp.Or(k.wideHash, k.Hash) & storedHashMask, Order: k.time}
+}
+
+// NewLocalPaymentKey is NewPaymentKey for the account whose accounts.HashID is shortIDHash. The result finds no deleted segment, so
+// only the state machine may pass it to a lookup.
+func NewLocalPaymentKey(shortIDHash uint32, origin int, name *postings.Name) Key {
 	return Key{origin: origin, time: name.GetTimeOrder(), IndexKey: storage.IndexKey{
 		Hash:  postings.MixHash(name.ComputeHash(), uint64(shortIDHash)<<8|uint64(origin)) &^ anchorBit,
 		Order: name.Packed.GetOrder(),
@@ -58,14 +81,14 @@ func (x *Index) IndexRecord(record *postings.Record, account accounts.Row, self 
 
 const maxKeysPerRecord = 2
 
-// appendIndexKeys appends the keys of record other than an anchor's.
+// appendIndexKeys appends the keys of record other than an anchor's. That of its ID is the first, if it has one.
 func (x *Index) appendIndexKeys(keys []Key, record *postings.Record, account accounts.Row) []Key {
 	switch {
 	case record.IsRefused():
-		keys = append(keys, NewPaymentKey(accounts.HashID(record.AccountID), record.Origin, &record.PaymentName))
+		keys = append(keys, NewLocalPaymentKey(accounts.HashID(record.AccountID), record.Origin, &record.PaymentName))
 		return keys
 	case record.IsRequested():
-		keys = append(keys, NewPaymentKey(account.GetIDHash(), record.Origin, &record.PaymentName))
+		keys = append(keys, NewLocalPaymentKey(account.GetIDHash(), record.Origin, &record.PaymentName))
 	}
 	if record.Kind.FollowsHold() || record.Kind == postings.KindRefund {
 		if sequence := record.GetSequence(); sequence > 0 {
@@ -117,7 +140,7 @@ func (x *Index) FindNamedPayment(accountID []byte, origin int, name *postings.Na
 }
 
 func (x *Index) findPaymentOfOrigin(accountID []byte, origin int, name *postings.Name, record *postings.Record) (bool, error) {
-	key := NewPaymentKey(accounts.HashID(accountID), origin, name)
+	key := NewPaymentKey(accountID, origin, name)
 	return x.FindKeyedPayment(&key, accountID, name, record)
 }
 

@@ -39,6 +39,8 @@ type peerLookups struct {
 type peerLookupID struct {
 	hash          uint64
 	segmentNumber int
+	// wideHash is set for a lookup in the owner's filter, which covers all segments before segmentNumber.
+	wideHash uint64
 }
 
 const maxPeerAnswers = 8192
@@ -56,16 +58,21 @@ func (x *Index) RunWithoutPeers(read func() error) error {
 	return read()
 }
 
+func (p *peerLookups) findAnswer(id peerLookupID) (items []evidenceItem, found bool) {
+	if items, found = p.answers[id]; !found {
+		items, found = p.olderAnswers[id]
+	}
+	return items, found
+}
+
 // loadItemsOrAskPeer is loadSegmentItems, but asks another region if the store fails or is slow.
 func (x *Index) loadItemsOrAskPeer(number int, key Key) ([]evidenceItem, error) {
-	lookups, id, isOwn := &x.peerLookups, peerLookupID{key.Hash, number}, key.origin == x.region
+	lookups, id, isOwn := &x.peerLookups, peerLookupID{hash: key.Hash, segmentNumber: number}, key.origin == x.region
 	if lookups.findAtPeer == nil || lookups.isDisabled || key.origin == noOrigin || (!isOwn && len(x.candidates) > 0) {
 		return x.loadSegmentItems(number, key.Hash)
 	}
-	for _, answers := range [...]map[peerLookupID][]evidenceItem{lookups.answers, lookups.olderAnswers} {
-		if items, found := answers[id]; found {
-			return items, nil
-		}
+	if items, found := lookups.findAnswer(id); found {
+		return items, nil
 	}
 	items, err := x.loadSegmentItems(number, key.Hash)
 	miss := archive.FindMiss(err)
@@ -130,11 +137,17 @@ func (x *Index) askPeer(id peerLookupID, query *wire.KeyQuery) {
 // CanFindPostings reports whether the history has all postings that query selects.
 func (x *Index) CanFindPostings(query *wire.KeyQuery) bool {
 	origin := int(query.GetOrigin())
+	if query.GetWideHash() != 0 {
+		return origin < x.history.CountOrigins() && x.decidesIDsOf(origin)
+	}
 	return query != nil && origin < x.history.CountOrigins() && x.history.GetHistoryFloor(origin) >= query.End && x.history.GetSummaryTimestamp(origin) <= query.Start
 }
 
 // FindPostings answers another region's query, which CanFindPostings must accept. The error may be an archive.Miss.
 func (x *Index) FindPostings(query *wire.KeyQuery) (postingList []*wire.FoundPosting, err error) {
+	if query.GetWideHash() != 0 {
+		return x.findOwnedPostings(query)
+	}
 	first, firstErr := x.history.Archive.FindSegmentNumber(func(record *wire.Segment) bool { return record.Clock > query.Start })
 	last, lastErr := x.history.Archive.FindSegmentNumber(func(record *wire.Segment) bool {
 		return history.GetElement(record.Floors, int(query.Origin)) >= query.End

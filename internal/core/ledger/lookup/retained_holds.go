@@ -74,12 +74,12 @@ func (x *Index) RetainHoldPosting(record *postings.Record, account accounts.Row,
 	}
 	retained := &x.RetainedHolds
 	if record.Kind == postings.KindHold && record.Role == 0 || record.IsRestatement() && record.GetProgress().Remaining > 0 {
-		retained.AddHold(encodeItem(NewPaymentKey(account.GetIDHash(), record.Origin, &record.PaymentName)))
+		retained.AddHold(encodeItem(NewLocalPaymentKey(account.GetIDHash(), record.Origin, &record.PaymentName)))
 	}
 	if !record.Kind.FollowsHold() {
 		return
 	}
-	hash, progress := NewPaymentKey(account.GetIDHash(), record.Origin, new(postings.NewName(record.GetRelatedName()))).Hash, record.GetProgress()
+	hash, progress := NewLocalPaymentKey(account.GetIDHash(), record.Origin, new(postings.NewName(record.GetRelatedName()))).Hash, record.GetProgress()
 	slot := retained.byHash[hash]
 	switch encoded := retained.contents.Get(slot); {
 	case encoded == nil || progress.Sequence == 0:
@@ -152,7 +152,7 @@ func (x *Index) selectRetainedHold(accountID []byte, origin int, holdName []byte
 		return
 	}
 	name := postings.NewName(holdName)
-	items := decodeRetainedHold(bytes.Clone(x.RetainedHolds.getContent(NewPaymentKey(accounts.HashID(accountID), origin, &name).Hash)))
+	items := decodeRetainedHold(bytes.Clone(x.RetainedHolds.getContent(NewLocalPaymentKey(accounts.HashID(accountID), origin, &name).Hash)))
 	var hold postings.Record
 	if len(items) > 0 && origin == x.region && hold.DecodeStreamRecord(items[0].record) == nil && hold.Role == 0 &&
 		hold.PaymentName.IsEqual(&name) && bytes.Equal(x.accounts.GetAccountID(hold.Account), accountID) {

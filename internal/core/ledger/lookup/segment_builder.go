@@ -53,12 +53,21 @@ func (x *Index) newTimedPeriod(previousStart, end *wire.Segment) timedPeriod {
 	return timedPeriod{max(x.history.Archive.FirstOrder, history.GetTimeOrder(previousStart.GetClock())), history.GetTimeOrder(end.Clock)}
 }
 
+// readTimedPeriod returns that of the uploaded segment with the given number.
+func (x *Index) readTimedPeriod(number int, segment history.Segment) (_ timedPeriod, err error) {
+	var previous history.Segment
+	if number > 0 {
+		previous, err = x.history.Archive.ReadSegment(number - 1)
+	}
+	return x.newTimedPeriod(previous.Start, segment.End), err
+}
+
 func (p timedPeriod) contains(key Key) bool { return key.time > p.after && key.time <= p.until }
 
 // SegmentBuilder produces the bytes of a segment, which are the same on every replica. It runs in steps, between which the ledger may
 // change. At each, the ledger must be current and must not have deleted that segment.
 type SegmentBuilder struct {
-	// Objects has its counts after the last step.
+	// Objects has its counts after the last step. The caller may set HasWideFilterKeys before the first.
 	Objects *wire.SegmentObjects
 	// OmitsForeignPayments leaves other regions' payments out of the filter, as the releases up to cluster version 4 did.
 	OmitsForeignPayments bool
@@ -91,7 +100,9 @@ func (x *Index) NewSegmentBuilder(uploadID uint64) *SegmentBuilder {
 // NewUploadedSegmentBuilder returns a builder of a segment that is in the catalog and not deleted. End has its record.
 func (x *Index) NewUploadedSegmentBuilder(number int) *SegmentBuilder {
 	end := x.history.Archive.GetEnd(number + 1)
-	return x.newSegmentBuilder(number, end, end.Objects.UploadId)
+	builder := x.newSegmentBuilder(number, end, end.Objects.UploadId)
+	builder.Objects.HasWideFilterKeys = end.Objects.HasWideFilterKeys
+	return builder
 }
 
 func (x *Index) newSegmentBuilder(number int, end *wire.Segment, uploadID uint64) *SegmentBuilder {
@@ -204,13 +215,29 @@ func (x *Index) appendSegmentKeys(keys []Key, record *postings.Record) []Key {
 func (b *SegmentBuilder) addKeys(record *postings.Record) error {
 	b.nextArrival++
 	var buffer [maxKeysPerRecord]Key
-	for _, key := range b.index.appendSegmentKeys(buffer[:0], record) {
+	for index, key := range b.index.appendSegmentKeys(buffer[:0], record) {
 		b.addEntry(segmentEntry{key.Hash, b.nextArrival})
-		if !b.period.contains(key) && (!b.OmitsForeignPayments || record.Origin == b.index.region || !record.IsFoundByOwnerOnly()) {
-			b.addFilterKey(key.Hash, key.time)
+		if b.period.contains(key) || b.OmitsForeignPayments && record.Origin != b.index.region && record.IsFoundByOwnerOnly() {
+			continue
 		}
+		if index == 0 && b.Objects.HasWideFilterKeys {
+			b.index.widenKey(&key, record)
+		}
+		b.addFilterKey(key.getFilterKey().Hash, key.time)
 	}
 	return nil
+}
+
+// widenKey takes the first result of appendSegmentKeys. It sets the wideHash if that is the key of the ID of record, unless a split has
+// moved the account to another shard, which may have removed its ID.
+func (x *Index) widenKey(key *Key, record *postings.Record) {
+	switch {
+	case x.accounts.IsForeignPosting(&record.Posting):
+	case record.IsRefused():
+		key.setWideHash(record.AccountID)
+	case record.IsRequested():
+		key.setWideHash(x.accounts.GetAccountID(record.Account))
+	}
 }
 
 // writeBuckets writes the next entries of the current part. After its last, it starts another unless all keys are written.

@@ -2,7 +2,6 @@ package lookup
 
 import (
 	"woodhaven.example/escrowdb/internal/base/money"
-	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
@@ -79,7 +78,7 @@ func (x *Index) mayIncludeCapture(accountID []byte, hold *Hold, capture *posting
 		return isEarlier, nil
 	}
 	var part postings.Record
-	found, err := x.findRecord(NewPaymentKey(accounts.HashID(accountID), capture.Origin, &capture.PaymentName), &part, func() bool {
+	found, err := x.findRecord(NewPaymentKey(accountID, capture.Origin, &capture.PaymentName), &part, func() bool {
 		return part.IsPartial() && part.Account == capture.Account && part.PaymentName.IsEqual(&capture.PaymentName) && part.Offset < hold.Last.Offset
 	})
 	return found != 0 && hold.HasTotals(), err

@@ -45,7 +45,7 @@ func (x *Index) verifyArrivals(first, end uint64) (indexErr error) {
 		if !record.IsRefused() {
 			accountID = x.accounts.GetAccountID(record.Account)
 		}
-		indexErr = x.Keys.VerifyEntry(NewPaymentKey(accounts.HashID(accountID), record.Origin, &record.PaymentName).IndexKey, link)
+		indexErr = x.Keys.VerifyEntry(NewLocalPaymentKey(accounts.HashID(accountID), record.Origin, &record.PaymentName).IndexKey, link)
 		return indexErr
 	})
 	if indexErr == nil && errors.Is(err, storage.ErrCorrupt) {

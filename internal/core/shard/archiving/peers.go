@@ -99,6 +99,11 @@ func (p *Peers) ReceiveReply(reply *wire.Reply) {
 // FindPostings implements lookup.PeerFinder.
 func (p *Peers) FindPostings(query *wire.KeyQuery, done func(postings []*wire.FoundPosting, err error)) {
 	p.turn.Counters["archive_peer_lookups"]++
-	p.startCall(&wire.Request{Operation: wire.Operation_FIND_POSTINGS, KeyQuery: query},
-		func(response *wire.Response, err error) { done(response.GetFoundPostings(), err) })
+	request := &wire.Request{Operation: wire.Operation_FIND_POSTINGS, KeyQuery: query}
+	finishCall := func(response *wire.Response, err error) { done(response.GetFoundPostings(), err) }
+	if query.WideHash != nil && len(p.calls) < maxPeerCalls {
+		p.sendCall(&peerCall{request: request, regions: []int{p.turn.Lifecycles.GetDecider(int(query.Origin))}, done: finishCall})
+	} else {
+		p.startCall(request, finishCall)
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/outbox"
@@ -40,18 +41,18 @@ type Worker struct {
 	// replaced has the earlier uploads of the running segment. The leader may still commit one.
 	replaced []*runningUpload
 	// abandoned has the uploads of segments that the catalog has from another upload, until their objects are deleted.
-	abandoned        []*archive.SegmentUpload
-	pinnedUntil      time.Duration
-	restorePoints    restorePointWriter
-	repairer         repairer
-	checker          uploadChecker
-	deleter          deleter
-	filterCopier     filterCopier
-	filterChecker    filterChecker
-	mirror           mirrorWriter
-	mirrorGuard      mirrorGuard
-	filterWorkingSet archive.WorkingSet
-	holdWorkingSet   archive.WorkingSet
+	abandoned                           []*archive.SegmentUpload
+	pinnedUntil                         time.Duration
+	restorePoints                       restorePointWriter
+	repairer                            repairer
+	checker                             uploadChecker
+	deleter                             deleter
+	filterCopier                        filterCopier
+	filterChecker                       filterChecker
+	mirror                              mirrorWriter
+	mirrorGuard                         mirrorGuard
+	filterWorkingSet, rebuildWorkingSet archive.WorkingSet
+	holdWorkingSet                      archive.WorkingSet
 	// nextRetentionTime is the earliest start of another pass over the open holds.
 	nextRetentionTime time.Duration
 }
@@ -155,6 +156,7 @@ func (w *Worker) startUpload() {
 	w.running = &runningUpload{
 		builder: w.ledger.Index.NewSegmentBuilder(location.UploadID), upload: archive.NewSegmentUpload(w.ledger.History.GetArchive().GetStore(), location),
 	}
+	w.running.builder.Objects.HasWideFilterKeys = w.turn.ClusterVersion >= version.V7
 }
 
 // ReceiveChunk takes a message with a Chunk from another region.
@@ -202,6 +204,9 @@ func (w *Worker) Tick(isLeader, isHealthy bool) {
 	w.runUnpacedSteps()
 	if w.ledger.Index.HasFilterStep() {
 		w.turn.Background.OfferStep(w.runFilterStep)
+	}
+	if w.hasRebuildStep() {
+		w.turn.Background.OfferStep(w.runRebuildStep)
 	}
 	if w.turn.Now >= w.nextRetentionTime && w.ledger.Index.HasRetentionStep() {
 		w.turn.Background.OfferStep(w.runRetentionStep)
@@ -284,6 +289,20 @@ func (w *Worker) runFilterStep() (hasMore bool) {
 	}
 	w.turn.RecordFailure(archive.IgnoreMiss(err))
 	return err == nil && w.ledger.Index.HasFilterStep()
+}
+
+// hasRebuildStep is false while the filter is incomplete, since a replica needs that one first.
+func (w *Worker) hasRebuildStep() bool {
+	return w.turn.ClusterVersion >= version.V7 && w.ledger.Index.HasRebuildStep() && w.ledger.Files.IsCurrent() && w.ledger.Index.HasCompleteFilter()
+}
+
+func (w *Worker) runRebuildStep() (hasMore bool) {
+	if !w.hasRebuildStep() {
+		return false
+	}
+	err := w.ledger.History.GetArchive().RunAttempt(&w.rebuildWorkingSet, w.ledger.Index.RunRebuildStep)
+	w.turn.RecordFailure(archive.IgnoreMiss(err))
+	return err == nil && w.hasRebuildStep()
 }
 
 func (w *Worker) runRetentionStep() (hasMore bool) {
