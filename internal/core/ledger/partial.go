@@ -42,6 +42,7 @@ func (l *Ledger) completeWrite(write Write, partial postings.Record) error {
 		if write.Kind == postings.KindCapture {
 			write.Derived = partial.Derived
 		}
+		result.TokenTimestamp = l.clock + 1 // That of the KindRecorded posting.
 		return l.recordWrite(&write.Posting, result)
 	}
 	if err != nil || !hasRemainder {

@@ -1,12 +1,15 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/legs"
 	"woodhaven.example/escrowdb/internal/core/router"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -68,8 +71,35 @@ func (l *Leader) withholdUntilReplicated(operation *call.Operation, response *wi
 		envelope.Replies = append(envelope.Replies, l.outbox.NewReply(operation.CallID, nil))
 	}
 	l.turn.Counters["durability_waits"]++
-	pending.queryShards(anyRegionMask)
+	pending.coverRecordedParts()
 	return true
+}
+
+// coverRecordedParts precedes queryShards. The replay of a summarized transaction stores its ID on each payer with a later timestamp of that
+// payer's shard, which the token of the response must then cover.
+func (d *durableReply) coverRecordedParts() {
+	l, list := d.leader, d.response.Payment.GetTransaction().GetLegs()
+	maySummarize := func(period config.LostPeriod) bool { return cmp.Or(d.response.WriteTimestamp, d.response.Timestamp) <= period.Until }
+	var shards []int
+	var lookups []*wire.Request
+	if len(list) > 0 && slices.ContainsFunc(l.turn.Cluster.Regions[d.response.Origin].Restore.LostPeriods, maySummarize) {
+		for _, payerID := range legs.ListPayers(list)[1:] {
+			if _, sum := legs.ListPayees(list, payerID); sum > 0 {
+				shards = append(shards, l.turn.GetShard(payerID))
+				lookups = append(lookups, &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: payerID, PaymentId: d.operation.PaymentId})
+			}
+		}
+	}
+	if len(lookups) == 0 {
+		d.queryShards(anyRegionMask)
+		return
+	}
+	l.callAll(d.operation, shards, lookups, func(parts []*wire.Response) {
+		for _, part := range parts {
+			raiseTokenTimestamp(d.response, part.Timestamp)
+		}
+		d.queryShards(anyRegionMask)
+	}, d.failAtTimeout)
 }
 
 // queryShards asks each shard which regions cover the write, once one of candidateMask does.

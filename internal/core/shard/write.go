@@ -325,11 +325,11 @@ func (l *Leader) findOutcome(operation *call.Operation) (*wire.Response, error) 
 	}
 	if operation.IsWrite() {
 		response.CrossRegion, response.Timestamp = record.CrossRegion, cmp.Or(record.AnswerTimestamp, record.Timestamp)
-		raiseTokenTimestamp(response, record.TokenTimestamp)
 		if operation.Terms.GetNeedsTwoRegions() { // A retired region no longer counts as one of the two.
 			response.Origin = uint32(l.turn.Lifecycles.GetDecider(record.Origin))
 		}
 	}
+	raiseTokenTimestamp(response, record.TokenTimestamp)
 	payees := record.GetPayees()
 	if transaction := record.DecodeTransaction(); transaction != nil {
 		payees, response.Payment = legs.ListChangedAccounts(transaction.Legs), cmp.Or(response.Payment, &pb.Payment{Transaction: transaction})

@@ -114,6 +114,9 @@ func (x *Index) findRecord(key Key, record *postings.Record, matches func() bool
 		if err := x.readCandidate(candidate, record); err != nil {
 			return 0, err
 		}
+		if record.TokenTimestamp = 0; record.Kind == postings.KindRecorded {
+			record.TokenTimestamp = record.Timestamp
+		}
 		if err := record.UnwrapRecorded(); err != nil {
 			return 0, err
 		}

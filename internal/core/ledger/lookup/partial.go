@@ -40,7 +40,10 @@ func (x *Index) mergeParts(key Key, record *postings.Record, matches func() bool
 		parts[index].HidesTombstone = hasTombstone
 	}
 	slices.SortFunc(parts, func(a, b postings.Record) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
-	newestTimestamp := parts[len(parts)-1].Timestamp
+	var newestTimestamp uint64
+	for index := range parts {
+		newestTimestamp = max(newestTimestamp, parts[index].Timestamp, parts[index].TokenTimestamp)
+	}
 	// A restatement stands for the write only if a summary hides that.
 	if slices.ContainsFunc(parts, func(part postings.Record) bool { return !part.IsPartial() && !part.IsRestatement() }) {
 		parts = slices.DeleteFunc(parts, func(part postings.Record) bool { return part.IsRestatement() })

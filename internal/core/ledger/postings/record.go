@@ -52,7 +52,7 @@ type Record struct {
 	HidesTombstone bool
 	// AnswerTimestamp is the timestamp for the answer to a retry, if that is not Timestamp. Only a lookup by name sets it, and nothing stores it.
 	AnswerTimestamp cut.Timestamp
-	// TokenTimestamp is 0, or the timestamp of a hold's newest part, which the consistency token of that answer must cover.
+	// TokenTimestamp is 0, or the timestamp of a hold's newest part or of the KindRecorded posting around the write, which the consistency token of that answer must cover.
 	TokenTimestamp cut.Timestamp
 }
 
