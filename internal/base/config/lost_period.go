@@ -51,6 +51,20 @@ func (c *Cluster) AddLostPeriod(region int, period LostPeriod, restoreTime time.
 	}
 }
 
+// LimitFeedTimestamp returns the feed's final timestamp for a reader that has all postings up to timestamp. A restore dates its feed
+// corrections at the end of a summarized period, but appends them only before Until.
+func (c *Cluster) LimitFeedTimestamp(timestamp uint64) uint64 {
+	limit := timestamp
+	for region := range c.Regions {
+		for _, period := range c.Regions[region].Restore.LostPeriods {
+			if period.HasSummaries && timestamp < period.Until {
+				limit = min(limit, period.UnchangedUntil)
+			}
+		}
+	}
+	return limit
+}
+
 // FindRestoreTime returns the time of the first restore or fence that followed timestamp, in Unix nanoseconds, or 0 if there is none.
 func (r *Restore) FindRestoreTime(timestamp uint64) uint64 {
 	for _, period := range r.LostPeriods {

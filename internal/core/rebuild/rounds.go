@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
@@ -27,8 +27,10 @@ type Message struct {
 	OpeningVector cut.Vector
 	// PeriodVector covers the sender's summarized periods, which the OpeningVector of any shard may split.
 	PeriodVector cut.Vector
+	// OwnPeriods are the summarized periods of the region's stream on the sender.
+	OwnPeriods []history.SummarizedPeriod
 	// UnlistedCredits is the part of a result of addUnlistedCredits for the accounts of the receiver.
-	UnlistedCredits map[string]money.Sum
+	UnlistedCredits []UnlistedCredit
 }
 
 // outbox has one message for each receiving shard.
@@ -204,6 +206,9 @@ func (r *Rebuilder) completeRemainingPayments(inbox []Message, output outbox) er
 			output.addPosting(hold.PayerID, hold)
 		}
 	}
+	for shard := range output.messages {
+		output.messages[shard].OwnPeriods = r.Ledger.History.ListOwnSummarizedPeriods()
+	}
 	return nil
 }
 
@@ -222,5 +227,5 @@ func (r *Rebuilder) settleHolds(inbox []Message, output outbox) error {
 	if err := restartLaggingHolds(r.Ledger); err != nil || !r.needsFeedCorrections {
 		return err
 	}
-	return r.sendUnlistedCredits(output)
+	return r.sendUnlistedCredits(mergePeriods(inbox), output)
 }

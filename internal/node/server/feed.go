@@ -130,7 +130,7 @@ func (c *Converter) renderFeedPosition(request *wire.Request, response *wire.Res
 	position := &wire.Position{
 		FeedPositions: feed.GetPositions(), RestoreCount: feed.GetRestoreCount(), RestoreLineage: feed.GetRestoreLineage(),
 		FeedStart: previous.FeedStart, RequestedFeedStart: previous.RequestedFeedStart, FeedPartition: previous.FeedPartition,
-		FeedFinal: max(previous.FeedFinal, feed.GetFinalTimestamp()),
+		FeedFinal: max(previous.FeedFinal, c.getRunningCluster().LimitFeedTimestamp(feed.GetFinalTimestamp())),
 	}
 	return &pb.ListChangesResponse{
 		HasMore: feed.GetHasMore(), RestoreCount: c.getPublicRestoreCount(position.RestoreCount), NextCursor: c.formatToken(wire.Marshal(position), feedScope),

@@ -49,6 +49,11 @@ func (s *Store) AddOwnSummary(timestamp cut.Timestamp) {
 	log.summaries.addSummary(log.marker.Vector[s.region], timestamp)
 }
 
+// ListOwnSummarizedPeriods returns those of this region's stream.
+func (s *Store) ListOwnSummarizedPeriods() []SummarizedPeriod {
+	return slices.Clone(s.origins[s.region].summaries.periods)
+}
+
 // GetSummaryTimestamp returns the end of the last SummarizedPeriod of origin, or 0.
 func (s *Store) GetSummaryTimestamp(origin int) cut.Timestamp {
 	return s.origins[origin].summaries.lastTimestamp

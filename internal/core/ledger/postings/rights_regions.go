@@ -28,7 +28,7 @@ func (p *Posting) GetDecisionTime() cut.Timestamp {
 	if (p.Kind == KindRightsChange || p.Kind == KindClosure) && len(p.Derived) == 8 {
 		return binary.LittleEndian.Uint64(p.Derived)
 	}
-	return p.Timestamp
+	return p.GetFeedTimestamp()
 }
 
 // IsPlacementOnly reports whether p places rights without being a write that has an ID.

@@ -97,13 +97,29 @@ func AddSummaryTotals[Key money.Currency | uint64](inflows map[Key]money.Sum, su
 //
 // The feed lists a payment's credits as the payees of its debit, but a summary covers one shard. So it includes credits
 // that a surviving debit lists too, and hides the debits of credits that survive. A feed correction is the difference for one
-// account. It is stored as a grant of nothing, which has no effect at any cluster version, with the amount in Derived.
+// account. It is stored as a grant of nothing, which has no effect at any cluster version, with the amount in Derived. From version.V7, its
+// GetFeedTimestamp follows.
 func (p *Posting) GetFeedCorrection() int64 {
 	if p.Kind != KindGrant {
 		return 0
 	}
 	amount, _ := binary.Varint(p.Derived)
 	return amount
+}
+
+// NewFeedCorrection returns one without a timestamp. periodEnd is that of the summarized period whose changes it corrects.
+func NewFeedCorrection(account AccountKey, amount int64, periodEnd uint64) *Posting {
+	return &Posting{Kind: KindGrant, Account: account, Derived: binary.LittleEndian.AppendUint64(binary.AppendVarint(nil, amount), periodEnd)}
+}
+
+// GetFeedTimestamp returns the timestamp by which the feed selects p.
+func (p *Posting) GetFeedTimestamp() uint64 {
+	if p.GetFeedCorrection() != 0 {
+		if _, size := binary.Varint(p.Derived); len(p.Derived) == size+8 {
+			return binary.LittleEndian.Uint64(p.Derived[size:])
+		}
+	}
+	return p.Timestamp
 }
 
 // NewDigestPosting returns a grant of nothing, without a timestamp, whose Derived has a feed correction of 0 and the names for which

@@ -237,7 +237,7 @@ func (r *Reader) addFeedBatch(scan *feedScan, batch []postings.Record) error {
 	r.turn.Counters["feed_arrivals_read"] += uint64(len(batch))
 	for index := range batch {
 		record, arrivalIndex := &batch[index], getFeedIndex(scan.position)
-		arrival := feedArrival{timestamp: record.Timestamp, nextPosition: newFeedPosition(arrivalIndex+1, record)}
+		arrival := feedArrival{timestamp: record.GetFeedTimestamp(), nextPosition: newFeedPosition(arrivalIndex+1, record)}
 		if isListed[index] && (scan.isWhole || scan.hashes.Contains(xxhash.Sum64(accountIDs[index]))) {
 			arrival.payment = scan.encodePayment(r.describePaymentIn(&scan.payment, record))
 		}

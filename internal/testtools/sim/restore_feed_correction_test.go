@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
+)
+
+// startPartialSummaryFixture has cut us off. Only the shard of ledgertest.FarPayee lags enough for a net change.
+func startPartialSummaryFixture(t *testing.T) replayFixture {
+	api := startAPIFixture(t, "us", "eu", func(s *scenario) {
+		s.cluster = newCluster([]string{"us", "eu"}, 2, func() int { return 3 })
+		s.tuning.NetChangeThreshold, s.tuning.NetChangeAge = 64<<10, time.Nanosecond
+	})
+	api.checker = checker.New(checker.Options{Regions: api.scenario.topology.Regions})
+	f := replayFixture{api, &regionLoss{restoreWorkload: restoreWorkload{s: api.simulation, region: regionUS}}}
+	f.confirmWrites(regionUS, fmt.Sprintf(`create_account {id: %q currency: "USD" opening_balance: 1000}`, ledgertest.Payer),
+		fmt.Sprintf(`create_account {id: %q currency: "USD" opening_balance: 1000}`, ledgertest.FarPayee))
+	f.runFor(time.Second)
+	f.loss.changeIsolation(1)
+	f.runFor(2 * time.Second)
+	return f
+}
+
+// depositBacklog adds 100 to ledgertest.FarPayee.
+func (f replayFixture) depositBacklog() (record []*replayedWrite) {
+	for index := range 100 {
+		record = append(record, f.confirmWrite(fmt.Sprintf(`deposit {account_id: %q id: "us.backlog-%d" amount: 1 metadata {key: "note" value: %q}}`,
+			ledgertest.FarPayee, index, strings.Repeat("x", 1000))))
+	}
+	return record
+}
+
+// The payer's debit survives and lists its payee, whose summary includes that credit too.
+func TestFeedCorrectsASummaryAtTheEndOfItsPeriod(t *testing.T) {
+	t.Parallel()
+	f := startPartialSummaryFixture(t)
+	f.confirmWrite(fmt.Sprintf(`transfer {account_id: %q id: "us.order" to: %q amount: 300 local_only: true}`, ledgertest.Payer, ledgertest.FarPayee))
+	f.depositBacklog()
+	f.runFor(time.Second)
+	cutOff := epoch.Add(f.now)
+	f.summarizeAndRestore()
+	f.runFor(5 * time.Second)
+	for region := range f.regions {
+		var finalTime time.Time
+		var summaryAmounts []int64
+		for request, hasMore := (&pb.ListChangesRequest{PageSize: 1}), true; hasMore; {
+			page := executeRead(f.apiFixture, region, request, (*server.Converter).ConvertListChanges, (*server.Converter).RenderChanges)
+			for _, change := range page.Changes {
+				require.True(t, change.Time.AsTime().After(finalTime), "%v follows the final time %v", change, finalTime)
+				if change.Kind == pb.PaymentKind_summary {
+					require.False(t, change.Time.AsTime().After(cutOff), "%v follows an export at %v, which includes it", change, cutOff)
+					summaryAmounts = append(summaryAmounts, change.Amount)
+				}
+			}
+			request.Cursor, hasMore, finalTime = page.NextCursor, page.HasMore, page.FinalTime.AsTime()
+		}
+		require.Contains(t, summaryAmounts, int64(-300))
+		require.True(t, finalTime.After(cutOff))
+		request := &pb.ListChangesRequest{StartTime: timestamppb.New(cutOff.Add(1))}
+		require.Empty(t, executeRead(f.apiFixture, region, request, (*server.Converter).ConvertListChanges, (*server.Converter).RenderChanges).Changes)
+	}
+}
