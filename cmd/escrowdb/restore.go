@@ -105,7 +105,7 @@ func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []strin
 	if err != nil {
 		return fmt.Errorf("--record: %w", err)
 	}
-	r.Planner.Answers = replay.IndexAnswers(writes)
+	r.Planner.Record = replay.ListRecordedWrites(writes)
 	if r.Sources, err = r.keys.openSources(r.Cluster, r.sourcePaths); err != nil {
 		return err
 	}

@@ -19,6 +19,6 @@
   the restore cuts the tail before it and rebuilds, as it does for a conflict between shards. The replay then brings back the real outcomes. Any other tail is kept, with its timestamps.
 - **Rejected.** Comparing the timestamps too would also find an attempt whose retry had the same outcome. But a write that an earlier replay has applied has another timestamp than its answer, and keeping such an attempt changes no outcome.
 - **Cost.** `restore` holds the records in memory, and rebuilds once more for each shard that they contradict.
-- **Open.** Without the record nothing can tell, as above. The replay then lists a `conflict`, and `open` is refused unless the operator accepts it. An attempt with another body than its retry is not found either.
+- **Open.** Without the record nothing can tell, as above. The replay then lists a `conflict`, and `open` is refused unless the operator accepts it. The comparison has since been [extended](restore-keeps-overwritten-sweep.md) to timestamps and to unanswered attempts.
 - **Tests.** `TestOverwrittenAttemptWhoseRetryHadAnotherOutcomeHasNoEffect`, whose case without a record is expected to fail, and `TestConfirmedWriteInAnUncommittedTailSurvivesUnchanged`. The variant `deposed_leader` of
   `TestRestoreFaultVariants` used to withhold that disk if one of its writes was refused, and no longer does.

@@ -79,7 +79,9 @@ func (l *Leader) withholdUntilReplicated(operation *call.Operation, response *wi
 // payer's shard, which the token of the response must then cover.
 func (d *durableReply) coverRecordedParts() {
 	l, list := d.leader, d.response.Payment.GetTransaction().GetLegs()
-	maySummarize := func(period config.LostPeriod) bool { return cmp.Or(d.response.WriteTimestamp, d.response.Timestamp) <= period.Until }
+	maySummarize := func(period config.LostPeriod) bool {
+		return cmp.Or(d.response.WriteTimestamp, d.response.Timestamp) <= period.Until
+	}
 	var shards []int
 	var lookups []*wire.Request
 	if len(list) > 0 && slices.ContainsFunc(l.turn.Cluster.Regions[d.response.Origin].Restore.LostPeriods, maySummarize) {

@@ -41,7 +41,9 @@ type BuiltShard struct {
 	Repairs           []rebuild.Repair
 	SummarizedPeriods []rebuild.SummarizedPeriod
 	UncommittedWrites []rebuild.TailPosting
-	Check             rebuild.ShardCheck
+	// Shares has the region's share of each account of the shard that UncommittedWrites or Repairs change.
+	Shares map[string]int64
+	Check  rebuild.ShardCheck
 }
 
 // FileRange is a part of a file of a BuiltShard. Deleted history is a hole before Start.
@@ -220,7 +222,7 @@ func (b *LocalBuilder) FinishShards() ([]BuiltShard, error) {
 func (b *LocalBuilder) finishShard(shard int) (BuiltShard, error) {
 	replay := &b.replays[shard]
 	built := BuiltShard{Shard: shard, LastCut: replay.GetLastCut(), Repairs: replay.Repairs}
-	built.SummarizedPeriods, built.UncommittedWrites = replay.SummarizedPeriods, replay.UncommittedWrites
+	built.SummarizedPeriods, built.UncommittedWrites, built.Shares = replay.SummarizedPeriods, replay.UncommittedWrites, readTailShares(&replay.Rebuilder)
 	replay.Ledger.RaiseClock(b.plan.ResumeTimestamp)
 	if err := cmp.Or(replay.scheduler.RunAll(), replay.Ledger.Files.FinishImage(&replay.scheduler)); err != nil {
 		return built, err

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
@@ -44,8 +43,8 @@ type Planner struct {
 	Regions, DownRegions, PeerRegions []int
 	// AcceptsFailedChecks lists the causes of ErrCheckFailed in the report, instead of returning that.
 	AcceptsFailedChecks bool
-	// Answers has the reasons in the clients' answers, by account ID and write ID. It may be nil.
-	Answers map[[2]string][]pb.Reason
+	// Record has the lines of the clients' records. It may be nil.
+	Record []RecordedWrite
 	// Gathered describes the streams after GatherStreams. Warnings names each copy in a backup or salvaged disk that differs from them.
 	Gathered Manifest
 	Warnings []string

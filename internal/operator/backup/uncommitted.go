@@ -3,10 +3,8 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -103,20 +101,6 @@ func (p *Planner) resolveConflicts(region int, conflicts []rebuild.ConflictError
 		return fmt.Errorf("%w: %s", ErrInconsistent, conflicts[0].Description)
 	}
 	return errTailsLimited
-}
-
-// checkUncommittedWrites returns errTailsLimited if it has dropped uncommitted records from a write on whose client got another outcome.
-func (p *Planner) checkUncommittedWrites(region int, cluster *config.Cluster, shards []BuiltShard) error {
-	for _, shard := range shards {
-		for _, write := range shard.UncommittedWrites {
-			id := postings.FormatID(cluster, region, write.PaymentName.String())
-			if reasons := p.Answers[[2]string{write.PayerID, id}]; len(reasons) > 0 && !slices.Contains(reasons, write.Refusal) {
-				description := fmt.Sprintf("the clients' record has another outcome of %q on account %q", id, write.PayerID)
-				return p.resolveConflicts(region, []rebuild.ConflictError{{DebitShard: shard.Shard, Timestamp: write.Timestamp, Description: description}})
-			}
-		}
-	}
-	return nil
 }
 
 // getFloor returns the newest cut of origin whose marker every shard has committed. A deposed leader can append a later marker without

@@ -19,7 +19,6 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -124,21 +123,6 @@ func Parse(cluster *config.Cluster, fileName string, input io.Reader) (writes []
 		return nil, errors.Join(lineErrors...)
 	}
 	return writes, nil
-}
-
-// IndexAnswers returns the reason of each answer in writes, by account ID and write ID. An ID that was answered with another
-// has postings.RefusalMatched.
-func IndexAnswers(writes []*Write) map[[2]string][]pb.Reason {
-	reasons := map[[2]string][]pb.Reason{}
-	for _, write := range writes {
-		if key, answer := [2]string{write.Account, write.ID}, write.message.GetAnswer(); answer != nil && write.operation != wire.Operation_OPEN {
-			reasons[key] = append(reasons[key], answer.Reason)
-			if sentKey := [2]string{write.Account, write.sentID}; write.matchedRequest != nil {
-				reasons[sentKey] = append(reasons[sentKey], postings.RefusalMatched)
-			}
-		}
-	}
-	return reasons
 }
 
 // parseLine accepts a malformed request unless it has a final answer, since a client logs a request before the API has validated it.

@@ -80,14 +80,14 @@ func (l *regionLoss) runRoundWithDeposedLeader(archive *backup.Archive) {
 func (l *regionLoss) restoreFromSources(salvaged, deposed *backup.Archive) {
 	s, sources := l.s, []*backup.Archive{salvaged, deposed}
 	var warnings []string
-	answers := map[[2]string][]pb.Reason{}
+	var lines []*pb.AnsweredWrite
 	for _, write := range slices.Concat(l.rounds...) {
-		answers[[2]string{write.accountID, write.id}] = []pb.Reason{write.answer.Reason}
+		lines = append(lines, write.getAnsweredWrite())
 	}
 	if l.variant == lossTwiceWithOldBackup {
 		l.report, warnings = s.restoreRegion(l.region, nil)
 	} else {
-		l.report, warnings = s.restoreWithAnswers(l.region, sources, answers)
+		l.report, warnings = s.restoreWithAnswers(l.region, sources, lines)
 	}
 	if l.variant == lossTwice || l.variant == lossTwiceWithOldBackup {
 		l.waitForEqualAudits()

@@ -1,16 +1,20 @@
 package sim
 
 import (
+	"bytes"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/operator/replay"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -117,12 +121,20 @@ func (s *simulation) restoreRegion(lost int, sources []*backup.Archive) (*backup
 	return s.restoreWithAnswers(lost, sources, nil)
 }
 
-// restoreWithAnswers is restoreRegion with the backup.Planner.Answers of --record.
-func (s *simulation) restoreWithAnswers(lost int, sources []*backup.Archive, answers map[[2]string][]pb.Reason) (*backup.RegionReport, []string) {
+// restoreWithAnswers is restoreRegion with lines as the content of --record.
+func (s *simulation) restoreWithAnswers(lost int, sources []*backup.Archive, lines []*pb.AnsweredWrite) (*backup.RegionReport, []string) {
 	merged, remove := s.openArchive()
 	defer remove()
 	planner := s.newRestorePlanner(merged, sources, []int{lost})
-	planner.Answers = answers
+	var record bytes.Buffer
+	for _, message := range lines {
+		line, err := protojson.Marshal(message)
+		requireValid(err)
+		record.Write(append(line, '\n'))
+	}
+	writes, err := replay.Parse(s.cluster, "record", &record)
+	requireRestoreStep(err)
+	planner.Record = replay.ListRecordedWrites(writes)
 	s.gatherAndFence(planner)
 	return s.rebuildRegion(planner, lost), planner.Warnings
 }

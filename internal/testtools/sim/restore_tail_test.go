@@ -1,18 +1,15 @@
 package sim
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/operator/backup"
-	"woodhaven.example/escrowdb/internal/operator/replay"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -21,13 +18,9 @@ func newCashOperation() *pb.Operation {
 	return &pb.Operation{Request: &pb.Operation_Withdraw{Withdraw: &pb.WithdrawRequest{AccountId: ledgertest.Payer, Id: "us.cash", Amount: 300}}}
 }
 
-// restoreWithRecord is `escrowdb restore us --record` for a record of one line, and returns the warnings.
-func (f sourceFixture) restoreWithRecord(sources []*backup.Archive, line *pb.AnsweredWrite) []string {
-	text, err := protojson.Marshal(line)
-	require.NoError(f.t, err)
-	writes, err := replay.Parse(f.cluster, "record", bytes.NewReader(text))
-	require.NoError(f.t, err)
-	_, warnings := f.restoreWithAnswers(regionUS, sources, replay.IndexAnswers(writes))
+// restoreWithRecord is `escrowdb restore us --record`, and returns the warnings.
+func (f sourceFixture) restoreWithRecord(sources []*backup.Archive, lines ...*pb.AnsweredWrite) []string {
+	_, warnings := f.restoreWithAnswers(regionUS, sources, lines)
 	f.waitUntilRecovered()
 	return warnings
 }
