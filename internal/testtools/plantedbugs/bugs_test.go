@@ -45,7 +45,7 @@ var scenarioBugs = []plantedBug{
 		{"core/shard/session.go", " && r.History.GetArrivalCount() >= required.ArrivalCount", ""},
 	}},
 	{"restore_ignores_record", "", []substitution{
-		{"operator/backup/uncommitted.go", "len(reasons) > 0 && !slices", "len(reasons) < 0 && !slices"},
+		{"operator/backup/recorded_write.go", "isAnswered && !isSame {", "isAnswered && !isSame && false {"},
 	}},
 	{"token_of_released_hold_stays_valid", "", []substitution{
 		{"base/config/consistency_token.go", "{ return period.HasSummaries }", "{ return false }"},

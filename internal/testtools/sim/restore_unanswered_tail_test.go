@@ -19,7 +19,7 @@ import (
 type tailFixture struct {
 	sourceFixture
 	record []*replayedWrite
-	// Both are those of shard 0 after the setup.
+	// Both are those of the payer's shard after the setup.
 	leader    *node
 	followers []*node
 }
@@ -31,7 +31,7 @@ func startTailFixture(t *testing.T, setup ...string) *tailFixture {
 	f.runFor(3 * time.Second)
 	f.executeLines(setup...)
 	f.runFor(time.Second)
-	f.leader, f.followers = f.findReplicas(0)
+	f.leader, f.followers = f.findReplicas(f.cluster.GetShardMap().GetShard(ledgertest.Payer))
 	return f
 }
 
