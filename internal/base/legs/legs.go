@@ -71,6 +71,11 @@ func FindDependency(legs []*pb.LegOutcome, payerID string, isPending func(payerI
 	})
 }
 
+// HasRemainder reports whether any leg is the remainder of a leg of payerID.
+func HasRemainder(legs []*pb.LegOutcome, payerID string) bool {
+	return slices.ContainsFunc(legs, func(leg *pb.LegOutcome) bool { return leg.RemainderOf != nil && legs[*leg.RemainderOf].From == payerID })
+}
+
 // SortPayers orders the payers so that each follows those whose remainders it pays. If they form a cycle, it returns the index of a leg
 // that waits for it instead, which is otherwise -1.
 func SortPayers(legs []*pb.LegOutcome) (sorted []string, cyclicLeg int) {

@@ -10,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/base/legs"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -33,7 +34,7 @@ type Reservation struct {
 
 // Shortfall allows a reservation of less than its Write.Amount. The zero value allows none.
 type Shortfall struct {
-	// The reservation needs the lesser of TargetAmount and the sum of the shares in RegionMask, which includes this region.
+	// The reservation needs the lesser of TargetAmount and the sum of the shares in RegionMask, which includes this region, but at least its MinimumAmount.
 	TargetAmount int64
 	RegionMask   uint32
 	// RightsUnreachable means that other regions may have more.
@@ -149,8 +150,9 @@ func (l *Ledger) prepareTransaction(write *Write, exists bool) Result {
 }
 
 // addReservation is postWrite for a decided reservation. The decision is dated after result.Timestamp, and so after its funding.
+// From version.V7 it also stores an amount of 0, so that a freeze or closure of that payer waits for the decision.
 func (l *Ledger) addReservation(write *Write, result Result) error {
-	if result.Timestamp = l.clock; result.Reservation.Amount > 0 {
+	if result.Timestamp = l.clock; result.Reservation.Amount > 0 || l.version >= version.V7 {
 		l.Reservations.Add(&wire.StoredReservation{
 			Id: write.Reservation.ID, Account: uint32(write.Account), PaymentName: write.PaymentName.String(), DeciderId: string(write.Reservation.DeciderID),
 			Amount: result.Reservation.Amount, RightsUnreachable: result.Reservation.RightsUnreachable, Timestamp: l.clock,

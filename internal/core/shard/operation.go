@@ -83,6 +83,8 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 		l.serveRelease(operation)
 	case wire.Operation_CHECK_RESERVATION:
 		l.serveReservationCheck(operation)
+	case wire.Operation_BOUND_BALANCE:
+		l.serveShardRead(operation, l.serveBalanceBound)
 	case wire.Operation_GET_PAYMENT:
 		l.servePaymentLookup(operation)
 	case wire.Operation_GET_ACCOUNT:

@@ -5,6 +5,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/legs"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/admission"
@@ -93,7 +94,8 @@ func (l *Leader) buildTransactionWrite(operation *call.Operation, write *ledger.
 			ID: reservation.Id, DeciderID: []byte(reservation.DeciderId), MinimumAmount: reservation.MinimumAmount, IsInEffect: reservation.IsInEffect,
 		}
 		if operation.Shortfall != nil {
-			write.Reservation.Shortfall = *operation.Shortfall
+			// Only a proof may lower the amount, and not the live shares.
+			write.Reservation.Shortfall, write.Reservation.MinimumAmount = *operation.Shortfall, operation.Shortfall.TargetAmount
 		} else if operation.LocalOnly {
 			write.Reservation.Shortfall = ledger.Shortfall{TargetAmount: operation.Amount, RegionMask: 1 << l.turn.Region}
 		}
@@ -125,10 +127,14 @@ func (l *Leader) finishTransactionStep(operation *call.Operation, result *ledger
 		l.finishDecision(operation, decision, result)
 	case result.Outcome == ledger.Decided && result.Reservation != nil:
 		l.borrower.DequeueDebit(operation)
-		l.reply(operation, &wire.Response{Reason: result.Refusal, CrossRegion: l.hasWaitedForPeer(operation), Reservation: &wire.ReservationOutcome{
+		outcome := &wire.ReservationOutcome{
 			Amount: result.Reservation.Amount, RightsUnreachable: result.Reservation.RightsUnreachable, AmountLimit: result.Reservation.AmountLimit,
 			Clock: result.Timestamp,
-		}})
+		}
+		if outcome.Amount < operation.Amount && l.turn.ClusterVersion >= version.V7 {
+			outcome.HistoryMark = l.ledger.GetHistoryMark()
+		}
+		l.reply(operation, &wire.Response{Reason: result.Refusal, CrossRegion: l.hasWaitedForPeer(operation), Reservation: outcome})
 	default:
 		return false
 	}
@@ -159,15 +165,35 @@ func (l *Leader) finishDecision(operation *call.Operation, decision *transaction
 // reservation, the part of a confirmed transaction may still be in a credit stream.
 func (l *Leader) serveDebitRead(operation *call.Operation, respond continuation) {
 	l.group.Read(func() {
-		hasReservation := !l.ledger.Reservations.IsEmpty()
-		if hasReservation && operation.Account != "" {
-			key, exists := l.ledger.Accounts.FindAccount([]byte(operation.Account))
-			hasReservation = exists && l.ledger.Reservations.HasAccount(key)
-		}
-		if hasReservation {
-			l.serveShardRead(operation, respond)
-		} else {
+		key, exists := l.ledger.Accounts.FindAccount([]byte(operation.Account))
+		switch reservations := &l.ledger.Reservations; {
+		case reservations.IsEmpty(), operation.Account != "" && (!exists || !reservations.HasAccount(key)):
 			l.requireToken(operation, respond)
+		case operation.Account != "" && l.turn.ClusterVersion >= version.V7:
+			l.participant.AwaitParts(key, operation.Deadline, func() { l.requireToken(operation, respond) })
+		default:
+			l.serveShardRead(operation, respond)
+		}
+	})
+}
+
+// serveBalanceBound requires that the shard has the account, and the credits that this region confirmed before operation arrived.
+func (l *Leader) serveBalanceBound(operation *call.Operation) {
+	terms := operation.Terms.GetReservation()
+	ticket := l.barrier.IssueTicket().ExtendWait(l.turn.Now - time.Duration(terms.GetAgeMs())*time.Millisecond)
+	l.barrier.AwaitTicket(operation, ticket, func() {
+		outcome, regionMask := new(wire.ReservationOutcome), uint32(0)
+		for region := range l.turn.RegionCount {
+			if l.barrier.IsCovered(ticket, region) {
+				regionMask |= 1 << region
+			} else {
+				outcome.RightsUnreachable = true
+			}
+		}
+		key, _ := l.ledger.Accounts.FindAccount([]byte(operation.Account))
+		var err error
+		if outcome.Amount, err = l.ledger.BoundBalance(key, regionMask, terms.GetHistoryMark()); !l.handleReadError(operation, err) {
+			l.reply(operation, &wire.Response{Reservation: outcome})
 		}
 	})
 }
@@ -184,8 +210,10 @@ func (l *Leader) serveRelease(operation *call.Operation) {
 func (l *Leader) serveReservationCheck(operation *call.Operation) {
 	l.group.Read(func() {
 		response := new(wire.Response)
-		if l.decider.IsActive(operation.Terms.GetReservation().GetId()) {
+		if terms := operation.Terms.GetReservation(); l.decider.IsActive(terms.GetId()) {
 			response.Reservation = new(wire.ReservationOutcome)
+		} else if terms.GetPayerId() != "" {
+			response.CreditOffset = new(l.ledger.GetCreditBacklog(l.turn.GetShard(terms.PayerId)).GetEnd().Offset)
 		}
 		l.reply(operation, response)
 	})

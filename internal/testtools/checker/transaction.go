@@ -164,11 +164,12 @@ func (c *Checker) applyLegs(first WriteIndex, outcome Outcome, answer *pb.Transa
 	}
 }
 
-// applyRefusedLeg leaves the refusal to be justified by the part with that leg, and by its amounts without up_to.
+// applyRefusedLeg leaves the refusal to be justified by the part with that leg, and by its amounts without up_to. Those with it
+// count for unreachable rights.
 func (c *Checker) applyRefusedLeg(first WriteIndex, outcome Outcome, legIndex int) {
 	legs := c.terms[first].Legs
 	c.setPartAmounts(first, func(index int) int64 {
-		if legs[index].UpTo {
+		if legs[index].UpTo && (outcome != RightsUnavailable || c.getWrite(first).flags&flagLocalOnly != 0) {
 			return 0
 		}
 		return getTarget(legs, index)

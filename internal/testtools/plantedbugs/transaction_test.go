@@ -27,7 +27,7 @@ func init() {
 			{"core/ledger/transaction.go", "reservation.RightsUnreachable || write.LocalOnly", "reservation.RightsUnreachable"},
 		}},
 		plantedBug{"pending_read_lacks_part", "local_delay,pause", []substitution{
-			{"core/shard/transaction.go", "		if hasReservation {\n", "		if false {\n"},
+			{"core/shard/transaction.go", "case reservations.IsEmpty(), ", "case true, "},
 		}},
 		plantedBug{"token_omits_later_payers", "partition,pause", []substitution{
 			{"node/server/convert_token.go", "legs.ListChangedAccounts(transaction.Legs), true", "legs.ListChangedAccounts(transaction.Legs[:1]), true"},
@@ -50,6 +50,36 @@ func init() {
 			{"core/shard/transaction/decider.go", "p.state == payerReserved && p.demand != demand {", "p.state == payerReserved && p.demand != demand && false {"},
 		}},
 	)
+	for testName, bugs := range map[string][]plantedBug{
+		"TestRestrictionOfAnEmptyPayerWaitsForItsTransaction": {
+			{"empty_payer_reserves_nothing", "", []substitution{{"core/ledger/transaction.go", "|| l.version >= version.V7 {", "|| l.version > version.Latest {"}}},
+		},
+		"TestSweepMovesNoLessThanTheLowestBalance": {
+			{"shortfall_omits_drawdown", "", []substitution{{"core/shard/borrow/shortfall.go", " + max(0, b.getDrawdown(debit))", ""}}},
+		},
+		"TestSweepEmptiesAnAccountDuringAStreamOfDebits": {
+			{"debits_overtake_a_sweep", "", []substitution{{"core/shard/borrow/shortfall.go", "if d.operation.Shortfall == nil ||", "if true ||"}}},
+			{"local_debits_overtake_a_sweep", "", []substitution{{"core/shard/borrow/borrower.go", "first = queue.exclusiveDebit", ""}}},
+		},
+		"TestOverdraftIsNotRefusedWhileItsMoneyMovesBetweenThePayers": {
+			{"refusal_trusts_stale_shortfall", "", []substitution{{"core/shard/transaction/refusal.go", "if check.surplus == 0 ||", "if true ||"}}},
+			{"bound_omits_debits", "", []substitution{{"core/ledger/balance_bound.go", "max(0, -record.GetShareChange())", "0"}}},
+		},
+		"TestUncoveredOverdraftIsRefusedDuringAStreamOfSmallCredits": {
+			{"any_credit_restarts_a_transaction", "", []substitution{{"core/shard/transaction/refusal.go", " || check.surplus < check.shortfall", ""}}},
+		},
+		"TestShortfallInAPartitionLeavesNoKnownMoney": {
+			{"shortfall_ignores_unreachable_share", "", []substitution{{"core/shard/borrow/shortfall.go", "&& b.hasUnreachableShare(debit)", "&& false"}}},
+		},
+		"TestRepeatedReservationPassesTheWriteThatItBlocks": {
+			{"defer_stored_reservation", "", []substitution{{"core/shard/transaction/participant.go", "return stored != nil && stored.Id ==", "return false && stored.Id =="}}},
+		},
+		"TestAbandonedReservationIsReleasedDuringAnotherShardsOutage": {
+			{"release_needs_every_shard", "", []substitution{{"core/shard/transaction/participant.go", "if response.CreditOffset == nil {", "if true {"}}},
+		},
+	} {
+		linkBugs[testName] = bugs
+	}
 	linkBugs["TestRemoteFreezeWaitsForAReservation"] = []plantedBug{
 		{"marker_hides_reservation", "", []substitution{
 			{"core/ledger/receive.go", "cmp.Or(l.Reservations.FindUnsettledTimestamp(), ", "cmp.Or(0, "},

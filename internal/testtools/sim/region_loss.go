@@ -241,6 +241,9 @@ func (l *regionLoss) executeWrites(region int, writes []*replayedWrite) []*pb.Re
 		if index < 0 {
 			return results
 		}
+		for index, result := range results {
+			writes[index].limitToLocalShare(result)
+		}
 		l.voidOverdueHold(writes[index].hold, results[index], clockOffset)
 		if l.s.now > deadline {
 			failRun("{%v} has no final answer after %v: {%v}", operations[index], recoveryTimeout, results[index])

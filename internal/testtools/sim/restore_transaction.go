@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/legs"
@@ -11,6 +12,13 @@ import (
 
 func (w *replayedWrite) setTransaction(list ...*pb.Leg) {
 	w.operation.Request = &pb.Operation_CreateTransaction{CreateTransaction: &pb.CreateTransactionRequest{Id: w.id, Legs: list}}
+}
+
+// limitToLocalShare follows the advice of the error for a leg with up_to whose rights are unreachable, since the region may stay cut off.
+func (w *replayedWrite) limitToLocalShare(result *pb.Result) {
+	if strings.Contains(result.GetError().GetMessage(), "set local_only to move only this region's share") {
+		w.operation.GetCreateTransaction().LocalOnly = true
+	}
 }
 
 // applyTransactionAnswer sets the effect of a confirmed transaction, and the payees of its first payer, which may refund it.

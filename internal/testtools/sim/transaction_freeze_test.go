@@ -66,3 +66,28 @@ func TestRemoteFreezeWaitsForAReservation(t *testing.T) {
 	require.Contains(t, r.executeOperation(regionEU, "%s", freezeText).GetWrite().GetRegions().GetApplied(), "us")
 	require.Equal(t, "990", r.executeOperation(regionUS, `{"get_account": {"id": "us.payer"}}`).GetAccount().GetBalance())
 }
+
+// An empty payer is restricted while the payer of its remainder borrows from a distant region.
+func TestRestrictionOfAnEmptyPayerWaitsForItsTransaction(t *testing.T) {
+	r := startClockRun(t, 4)
+	for _, restriction := range []string{`{"freeze_account": {"account_id": %q, "id": "us.stop"}}`, `{"close_account": {"account_id": %q, "id": "us.stop", "successor": "us.payer"}}`} {
+		for _, isFirst := range []bool{true, false} {
+			emptyID, farID, transactionID := r.openPlacedAccount(regionUS, 0), r.openPlacedAccount(regionAP, 100), r.newID(regionUS)
+			r.runFor(time.Second)
+			firstLegs, emptyIndex := "", 0
+			if !isFirst {
+				firstLegs, emptyIndex = `{"from": "us.payer", "to": "us.shop", "amount": 1}, `, 1
+			}
+			transaction := r.sendText(regionUS, 5*time.Second, `{"create_transaction": {"id": %q, "legs": [%s{"from": %q, "to": "us.shop", "amount": 100, "up_to": true}, `+
+				`{"from": %q, "to": "us.shop", "remainder_of": %d}]}}`, transactionID, firstLegs, emptyID, farID, emptyIndex)
+			borrowCount := r.sumHostCounters("borrow_requests")
+			r.runUntil(time.Second, func() bool { return r.sumHostCounters("borrow_requests") > borrowCount })
+			regions := r.awaitWrite(r.sendText(regionUS, 200*time.Millisecond, restriction, emptyID)).Regions
+			require.Nil(t, transaction.Result)
+			require.Contains(t, regions.Pending, "us", "%s, first payer: %v", restriction, isFirst)
+
+			require.Equal(t, "none", r.awaitWrite(transaction).Reason.String())
+			require.Contains(t, r.awaitWrite(r.sendText(regionUS, 200*time.Millisecond, restriction, emptyID)).Regions.Applied, "us")
+		}
+	}
+}

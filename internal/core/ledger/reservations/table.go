@@ -30,7 +30,8 @@ type paymentID struct {
 }
 
 type accountState struct {
-	sum money.Sum
+	sum              money.Sum
+	reservationCount int
 	// removalCount is that of the Table after the account's last removal, or at the first of its present reservations.
 	removalCount uint64
 }
@@ -56,6 +57,17 @@ func (t *Table) HasAccount(account postings.AccountKey) bool {
 	return hasAny
 }
 
+// ListDeciders returns the DeciderId of each reservation of account, in ascending order.
+func (t *Table) ListDeciders(account postings.AccountKey) (deciderIDs []string) {
+	for id, stored := range t.byID {
+		if id.account == account {
+			deciderIDs = append(deciderIDs, stored.DeciderId)
+		}
+	}
+	slices.Sort(deciderIDs)
+	return deciderIDs
+}
+
 // SubtractReserved returns share less the account's reservations.
 func (t *Table) SubtractReserved(account postings.AccountKey, share money.Sum) money.Sum {
 	if state, hasAny := t.accounts[account]; hasAny {
@@ -64,7 +76,7 @@ func (t *Table) SubtractReserved(account postings.AccountKey, share money.Sum) m
 	return share
 }
 
-// Add stores reservation, whose amount must be positive. Its account must have none with its name.
+// Add stores reservation, whose amount may be 0. Its account must have none with its name.
 func (t *Table) Add(reservation *wire.StoredReservation) {
 	if t.byID == nil {
 		t.byID, t.accounts = map[paymentID]*wire.StoredReservation{}, map[postings.AccountKey]accountState{}
@@ -74,7 +86,7 @@ func (t *Table) Add(reservation *wire.StoredReservation) {
 	}
 	account := postings.AccountKey(reservation.Account)
 	state, hasAny := t.accounts[account]
-	if state.sum = state.sum.AddAmount(reservation.Amount); !hasAny {
+	if state.sum, state.reservationCount = state.sum.AddAmount(reservation.Amount), state.reservationCount+1; !hasAny {
 		state.removalCount = t.removalCount
 	}
 	t.byID[newPaymentID(account, new(postings.NewName([]byte(reservation.PaymentName))))], t.accounts[account] = reservation, state
@@ -90,10 +102,10 @@ func (t *Table) Remove(account postings.AccountKey, name *postings.Name) {
 	if t.removalCount++; reservation.RestrictionTimestamp != 0 {
 		t.restrictedCount--
 	}
-	if sum := t.accounts[account].sum.AddAmount(-reservation.Amount); sum == (money.Sum{}) {
+	if state := t.accounts[account]; state.reservationCount == 1 {
 		delete(t.accounts, account)
 	} else {
-		t.accounts[account] = accountState{sum, t.removalCount}
+		t.accounts[account] = accountState{state.sum.AddAmount(-reservation.Amount), state.reservationCount - 1, t.removalCount}
 	}
 }
 

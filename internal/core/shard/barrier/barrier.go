@@ -360,17 +360,21 @@ func (b *Barrier) AwaitOwner(operation *call.Operation, accountID string, resume
 		resume()
 		return
 	}
-	b.addWaiter(operation, accountID, resume)
+	b.addWaiter(operation, accountID, b.IssueTicket(), resume)
 }
 
 // AwaitReachablePeers calls resume once the shard has every posting that a reachable peer confirmed before now.
 func (b *Barrier) AwaitReachablePeers(operation *call.Operation, resume func()) {
-	b.addWaiter(operation, "", resume)
+	b.AwaitTicket(operation, b.IssueTicket(), resume)
 }
 
-func (b *Barrier) addWaiter(operation *call.Operation, accountID string, resume func()) {
+// AwaitTicket calls resume once the barrier of ticket is no longer pending.
+func (b *Barrier) AwaitTicket(operation *call.Operation, ticket Ticket, resume func()) {
+	b.addWaiter(operation, "", ticket, resume)
+}
+
+func (b *Barrier) addWaiter(operation *call.Operation, accountID string, ticket Ticket, resume func()) {
 	operation.CrossRegion = true
-	ticket := b.IssueTicket()
 	b.RequestBarrier(ticket)
 	b.waiters.AddItem(ownerWaiter{operation, accountID, ticket, resume}, operation.Deadline)
 }

@@ -145,6 +145,8 @@ type debitQueue struct {
 	// peerDebits is the sum of other regions' debits since the queue was created. It may wrap around.
 	peerDebits int64
 	expiries   queueExpiries
+	// exclusiveDebit is nil, or one with isExclusive.
+	exclusiveDebit *waitingDebit
 }
 
 // sentRequest is the last borrow request to a donor, whose share was donorShare then.
@@ -171,6 +173,8 @@ type waitingDebit struct {
 	isWatchedSinceTicket bool
 	// isRenewed means that a drawdown has been too large for a refusal.
 	isRenewed bool
+	// isExclusive means that no later debit may overtake this one; see claimRights.
+	isExclusive bool
 	// number is the Borrower's debitCount at the debit's arrival.
 	number uint64
 	// earlierPeerDebits is the queue's peerDebits then.
@@ -186,7 +190,7 @@ type waitingDebit struct {
 	// releaseWatch is set once the requested watch on the account is in effect.
 	isWatchRequested bool
 	releaseWatch     func()
-	// repeats are later calls with the same ID. They claim no rights, and are proposed when this one ends.
+	// repeats are later calls with the same ID, and with isExclusive also local_only debits. They claim no rights, and are proposed when this one ends.
 	repeats []*call.Operation
 }
 
@@ -212,13 +216,18 @@ func (b *Borrower) getView(key postings.AccountKey) rights.View {
 	return view
 }
 
-// JoinEarlierAttempt reports whether operation repeats a debit that still waits, and if so defers it until that ends.
+// JoinEarlierAttempt reports whether operation repeats a debit that still waits, and if so defers it until that ends. A local_only debit
+// has no other way to wait for an exclusive one. A reservation does not, since it may be stored already and block that debit.
 func (b *Borrower) JoinEarlierAttempt(operation *call.Operation) bool {
-	if b.queuesByID[operation.Account] == nil { // This lookup is cheaper, and GetReserve repeats it anyway.
+	queue := b.queuesByID[operation.Account]
+	if queue == nil { // This lookup is cheaper, and GetReserve repeats it anyway.
 		return false
 	}
 	first := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
 	operation.CrossRegion = operation.CrossRegion || first != nil
+	if first == nil && operation.LocalOnly && operation.Operation != wire.Operation_RESERVE {
+		first = queue.exclusiveDebit
+	}
 	if first == nil || b.waitingCount >= MaxWaitingDebits {
 		return false
 	}
@@ -312,7 +321,9 @@ func (b *Borrower) DequeueDebit(operation *call.Operation) {
 		debit.releaseWatch()
 	}
 	delete(b.debitsByID, debitID{operation.Account, operation.PaymentId})
-	b.waitingCount -= 1 + len(debit.repeats)
+	if b.waitingCount -= 1 + len(debit.repeats); debit.queue.exclusiveDebit == debit {
+		debit.queue.exclusiveDebit = nil
+	}
 	b.markDue(debit.queue)
 	for _, repeat := range debit.repeats {
 		if !repeat.IsExpired(b.turn.Now) {

@@ -172,10 +172,13 @@ func (b *Borrower) reviewDebit(debit *waitingDebit, pass *review) {
 		return
 	}
 	debit.state = debitUncovered
-	if debit.amount <= pass.obtainable-queue.reserve {
-		debit.state, queue.reserve = debitBorrowing, queue.reserve+debit.amount
+	claimed := debit.claimRights(pass.obtainable - queue.reserve)
+	if claimed <= pass.obtainable-queue.reserve {
+		debit.state, queue.reserve = debitBorrowing, queue.reserve+claimed
 		if pass.oldestBorrower = cmp.Or(pass.oldestBorrower, debit); queue.reserve <= pass.obtainable-b.sumUnresponsiveShares(debit, &pass.view) {
-			queue.largestBorrow = max(queue.largestBorrow, debit.amount)
+			if queue.largestBorrow = max(queue.largestBorrow, debit.amount); debit.isExclusive {
+				queue.largestBorrow = math.MaxInt64
+			}
 		} else {
 			queue.isUnchanged = false // Any cut may make the lenders responsive.
 		}
@@ -191,7 +194,7 @@ func (b *Borrower) reviewDebit(debit *waitingDebit, pass *review) {
 		pass.needsQuery = true
 		pass.hasFailedBound = pass.hasFailedBound || debit.amount <= debit.bound.amount && debit.bound.amount < math.MaxInt64
 	}
-	if isPending && (debit.state == debitUncovered || b.turn.Now-debit.ticket.GetTime() >= contentionDelay) {
+	if isPending && (debit.state == debitUncovered || debit.isExclusive || b.turn.Now-debit.ticket.GetTime() >= contentionDelay) {
 		b.barrier.RequestBarrier(debit.ticket)
 		b.barrier.RequestCheck(debit.ticket, queue.key, &queue.progress)
 	}

@@ -82,6 +82,8 @@ type payer struct {
 	// reservationID is 0 unless the shard of the payer may have a reservation.
 	reservationID     uint64
 	rightsUnreachable bool
+	// historyMark is that of the last answer.
+	historyMark *wire.HistoryMark
 	// hasAmounts means that the payer and all whose remainders it pays are reserved. advanceAttempt updates it before those that follow.
 	hasAmounts bool
 	// survivor is the answer to the replay of a part that is in effect already.
@@ -176,20 +178,6 @@ func (a *attempt) hasUnreachableRights() bool {
 	return slices.ContainsFunc(a.payers, func(p payer) bool { return p.rightsUnreachable })
 }
 
-// dependsOnUnreachableRights reports whether such rights of another payer may have raised a remainder that p pays, also through further payers.
-func (a *attempt) dependsOnUnreachableRights(p *payer) bool {
-	var affectedIDs []string
-	paysAffectedRemainder := func(accountID string) bool {
-		return legs.FindDependency(a.Transaction.Legs, accountID, func(otherID string) bool { return slices.Contains(affectedIDs, otherID) }) >= 0
-	}
-	for _, other := range a.payers {
-		if other.rightsUnreachable || paysAffectedRemainder(other.accountID) {
-			affectedIDs = append(affectedIDs, other.accountID)
-		}
-	}
-	return paysAffectedRemainder(p.accountID)
-}
-
 // computeDemand returns what p must reserve, unless that depends, directly or through other payers, on one without a reservation.
 func (a *attempt) computeDemand(p *payer) (demand legs.Demand, isKnown bool) {
 	list := a.Transaction.Legs
@@ -247,36 +235,33 @@ func (d *Decider) requestReservation(a *attempt, p *payer, demand legs.Demand) {
 	d.CallShard(request, a.deadline, func(response *wire.Response) {
 		if p.reservationID == id {
 			d.receiveReservation(a, p, response)
-		} else if response.Reservation.GetAmount() > 0 {
+		} else if response.Code == wire.Code_OK && response.Reason == pb.Reason_none && response.Reservation != nil {
 			d.sendRelease(request.Account, request.PaymentId, id) // It may have followed the first release.
 		}
 	})
 }
 
-func (d *Decider) receiveReservation(a *attempt, p *payer, response *wire.Response) {
-	operation := a.operation
-	operation.CrossRegion = operation.CrossRegion || response.CrossRegion
+// acceptResponse reports whether a step has succeeded, and otherwise ends the attempt.
+func (d *Decider) acceptResponse(a *attempt, response *wire.Response) bool {
+	a.operation.CrossRegion = a.operation.CrossRegion || response.CrossRegion
 	if response.Code != wire.Code_OK {
 		d.endWithoutDecision(a, response)
-		return
-	}
-	if response.CrossRegion {
+	} else if response.CrossRegion {
 		a.deadline = max(a.deadline, min(d.Now+stepTimeout, a.startTime+maxAttemptDuration))
 	}
-	if p.state, p.amount = payerReserved, response.Reservation.GetAmount(); p.amount == 0 {
+	return response.Code == wire.Code_OK
+}
+
+func (d *Decider) receiveReservation(a *attempt, p *payer, response *wire.Response) {
+	if !d.acceptResponse(a, response) {
+		return
+	}
+	p.historyMark = response.Reservation.GetHistoryMark()
+	if p.state, p.amount = payerReserved, response.Reservation.GetAmount(); response.Reservation == nil || response.Reason != pb.Reason_none {
 		d.forgetReservation(p)
 	}
 	if response.Reason != pb.Reason_none {
-		a.AmountLimit = response.Reservation.GetAmountLimit()
-		var limit int64
-		if stored := (&postings.Posting{Refusal: response.Reason, Derived: a.AmountLimit}).GetAmountLimit(); stored != nil {
-			limit = *stored
-		}
-		refusal := response.Reason
-		if refusal == pb.Reason_insufficient_funds && a.dependsOnUnreachableRights(p) {
-			refusal = pb.Reason_rights_unavailable
-		}
-		d.refuseAttempt(a, refusal, legs.FindUncoveredLeg(a.Transaction.Legs, p.accountID, limit))
+		d.receiveRefusal(a, p, response)
 		return
 	}
 	if p.rightsUnreachable = response.Reservation.GetRightsUnreachable(); response.Reservation == nil {
@@ -325,10 +310,13 @@ func (d *Decider) endWithoutDecision(a *attempt, response *wire.Response) {
 	d.endAttempt(a, false)
 }
 
-// endAttempt leaves the reservations of a confirmed transaction to its parts, which are in the credit streams.
+// endAttempt leaves the reservations of a confirmed transaction to its parts, which are in the credit streams. A later payer that
+// pays 0 has no part.
 func (d *Decider) endAttempt(a *attempt, isConfirmed bool) {
 	for index := 0; isConfirmed && index < len(a.payers); index++ {
-		d.forgetReservation(&a.payers[index])
+		if p := &a.payers[index]; p.amount > 0 || p.accountID == a.operation.Account {
+			d.forgetReservation(p)
+		}
 	}
 	d.releaseAll(a)
 	delete(d.attemptsByID, transactionID{a.operation.Account, a.operation.PaymentId})
@@ -370,7 +358,7 @@ func (d *Decider) SweepAttempts() {
 			d.Counters["transaction_yields"]++
 			a.isYielding, a.yieldTime, a.yieldCount = true, 0, a.yieldCount+1
 			for index := range a.payers {
-				if p := &a.payers[index]; p.state == payerReserved && p.reservationID != 0 {
+				if p := &a.payers[index]; p.state == payerReserved && p.amount > 0 {
 					d.releaseReservation(a, p)
 				}
 			}

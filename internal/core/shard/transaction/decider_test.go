@@ -2,6 +2,7 @@ package transaction_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 // deciderFixture has one transaction, whose first payer is us.a.
 type deciderFixture struct {
 	*transaction.Decider
-	// calls describes those since the last takeCalls. requests and callbacks have each payer's last reservation.
+	// calls describes those since the last takeCalls. requests and callbacks have each payer's last reservation or bound.
 	calls     []string
 	requests  map[string]*wire.Request
 	callbacks map[string]func(*wire.Response)
@@ -56,7 +57,7 @@ func startDeciderWithLegs(t *testing.T, list []*pb.LegOutcome) *deciderFixture {
 
 func (f *deciderFixture) recordCall(request *wire.Request, deadline time.Duration, done func(*wire.Response)) {
 	f.lastDeadline = deadline
-	if f.calls = append(f.calls, fmt.Sprint(request.Operation, " ", request.Account, " ", request.Amount)); request.Operation == wire.Operation_RESERVE {
+	if f.calls = append(f.calls, fmt.Sprint(request.Operation, " ", request.Account, " ", request.Amount)); request.Operation != wire.Operation_RELEASE_RESERVATION {
 		f.requests[request.Account], f.callbacks[request.Account] = request, done
 	}
 }
@@ -68,6 +69,19 @@ func (f *deciderFixture) takeCalls() (calls []string) {
 
 func (f *deciderFixture) grantReservation(payerID string, amount int64, clock uint64) {
 	f.callbacks[payerID](&wire.Response{Reservation: &wire.ReservationOutcome{Amount: amount, Clock: clock}})
+}
+
+// sendBounds answers the pending requests for a bound with those in bounds, or else with 0.
+func (f *deciderFixture) sendBounds(bounds map[string]int64) {
+	var answers []func()
+	for payerID, done := range f.callbacks {
+		if f.requests[payerID].Operation == wire.Operation_BOUND_BALANCE {
+			answers = append(answers, func() { done(&wire.Response{Reservation: &wire.ReservationOutcome{Amount: bounds[payerID]}}) })
+		}
+	}
+	for _, sendAnswer := range answers {
+		sendAnswer()
+	}
 }
 
 func (f *deciderFixture) advanceTime(duration time.Duration) {
@@ -92,6 +106,7 @@ func TestDeciderRefusesTheRemainderOfUnreachableRightsAsUnavailable(t *testing.T
 			f.callbacks["us.a"](&wire.Response{Reservation: &wire.ReservationOutcome{Amount: 4, RightsUnreachable: isUnreachable}})
 			f.advanceTime(delay) // After a second, the attempt has released us.a.
 			f.callbacks["us.b"](&wire.Response{Reason: pb.Reason_insufficient_funds})
+			f.sendBounds(nil)
 			require.Equal(t, expected, f.refusal, "delay %v", delay)
 			require.EqualValues(t, 1, f.decision.Transaction.GetRefusedLeg())
 		}
@@ -107,7 +122,25 @@ func TestUnreachableRightsChangeOnlyTheRefusalsOfDependentPayers(t *testing.T) {
 		f.callbacks["us.a"](&wire.Response{Reservation: &wire.ReservationOutcome{Amount: 4, RightsUnreachable: true}})
 		f.grantReservation("us.b", 2, 0)
 		f.callbacks[payerID](&wire.Response{Reason: pb.Reason_insufficient_funds})
+		f.sendBounds(nil)
 		require.Equal(t, expected, f.refusal, "payer %s", payerID)
+	}
+}
+
+// us.a has reserved 4 of 10, and us.b lacks the remainder.
+func TestDeciderRefusesARemainderOnlyIfTheBoundsDoNotCoverIt(t *testing.T) {
+	for bounds, isRefused := range map[[2]int64]bool{{4, 5}: true, {4, 6}: true, {6, 3}: true, {6, 4}: false, {10, 0}: false, {math.MaxInt64, math.MaxInt64}: false} {
+		f := startDecider(t)
+		f.grantReservation("us.a", 4, 0)
+		f.callbacks["us.b"](&wire.Response{Reason: pb.Reason_insufficient_funds})
+		require.Equal(t, []string{
+			"RESERVE us.b 6", "RELEASE_RESERVATION us.a 0", "RELEASE_RESERVATION us.c 0", "BOUND_BALANCE us.a 0", "BOUND_BALANCE us.b 0",
+		}, f.takeCalls())
+		if f.sendBounds(map[string]int64{"us.a": bounds[0], "us.b": bounds[1]}); isRefused {
+			require.Equal(t, pb.Reason_insufficient_funds, f.refusal, "bounds %v", bounds)
+		} else {
+			require.Equal(t, []string{"RESERVE us.a 10", "RESERVE us.c 1"}, f.takeCalls(), "bounds %v", bounds)
+		}
 	}
 }
 

@@ -42,11 +42,19 @@ type Participant struct {
 	accounts      []*blockedAccount
 	accountsByKey map[postings.AccountKey]*blockedAccount
 	lookups       waitqueue.Queue[*call.Operation]
+	streamWaiters waitqueue.Queue[streamWaiter]
 	checkTimer    timing.Timer
 	// checkedClock is the shard's clock at the last search.
 	checkedClock cut.Timestamp
 	// checkedIDs has the reservations that a check has taken since then.
 	checkedIDs map[uint64]bool
+}
+
+// streamWaiter resumes once the credit stream from shard is applied up to offset.
+type streamWaiter struct {
+	shard  int
+	offset uint64
+	resume func()
 }
 
 type blockedAccount struct {
@@ -80,6 +88,12 @@ func (p *Participant) findReservation(operation *call.Operation) *wire.StoredRes
 	return p.Ledger.Reservations.Find(key, new(postings.NewName([]byte(name))))
 }
 
+// repeatsStoredReservation reports whether operation requests a reservation that has been made, so that only its reply is missing.
+func (p *Participant) repeatsStoredReservation(operation *call.Operation) bool {
+	stored := p.findReservation(operation)
+	return stored != nil && stored.Id == operation.Terms.GetReservation().GetId()
+}
+
 // BlockWrite takes a write whose result is ledger.Blocked.
 func (p *Participant) BlockWrite(operation *call.Operation, result *ledger.Result) {
 	p.Counters["writes_blocked"]++
@@ -98,13 +112,14 @@ func (p *Participant) BlockWrite(operation *call.Operation, result *ledger.Resul
 }
 
 // DeferReservation reports whether it has taken over a new reservation, because writes on its account are blocked.
+// A stored one may be what blocks them, so its request never waits.
 func (p *Participant) DeferReservation(operation *call.Operation) bool {
 	if len(p.accounts) == 0 {
 		return false
 	}
 	key, exists := p.Ledger.Accounts.FindAccount([]byte(operation.Account))
 	account := p.accountsByKey[key]
-	if !exists || account == nil {
+	if !exists || account == nil || p.repeatsStoredReservation(operation) {
 		return false
 	}
 	account.laterReservations.AddItem(operation, operation.Deadline)
@@ -122,6 +137,7 @@ func (p *Participant) DeferLookup(operation *call.Operation) bool {
 
 // PollWaiters resumes the operations whose reservations may have ended, and drops the expired ones. It must follow each entry.
 func (p *Participant) PollWaiters() {
+	p.streamWaiters.Poll(p.Now, p.tryResume)
 	p.lookups.Poll(p.Now, func(operation *call.Operation) bool {
 		isSettled := p.findReservation(operation) == nil
 		if isSettled {
@@ -166,6 +182,15 @@ func (p *Participant) SweepReservations() {
 	if p.PollWaiters(); !p.checkTimer.TryFire(p.Now, checkInterval) {
 		return
 	}
+	for _, account := range p.accounts { // The first request of a deferred one may have succeeded since.
+		account.laterReservations.Poll(p.Now, func(operation *call.Operation) bool {
+			isStored := p.repeatsStoredReservation(operation)
+			if isStored {
+				p.ServeAgain(operation)
+			}
+			return isStored
+		})
+	}
 	clear(p.checkedIDs)
 	for _, stored := range p.Ledger.Reservations.ListAll() {
 		if stored.Timestamp <= p.checkedClock {
@@ -176,24 +201,62 @@ func (p *Participant) SweepReservations() {
 }
 
 // checkReservation releases stored if no decision has used it, and none can. Once the present leader of its Decider's shard lacks it,
-// any such decision is committed, and a round of the credit barrier brings its part.
+// any such decision is committed, and its part is in that shard's credit stream.
 func (p *Participant) checkReservation(stored *wire.StoredReservation) {
 	if p.checkedIDs[stored.Id] {
 		return
 	}
 	p.checkedIDs[stored.Id] = true
 	p.Counters["reservation_checks"]++
-	request := &wire.Request{Operation: wire.Operation_CHECK_RESERVATION, Account: stored.DeciderId, Terms: &wire.Terms{Reservation: &wire.Reservation{Id: stored.Id}}}
-	p.CallShard(request, p.Now+controlTimeout, func(response *wire.Response) {
-		if response.Code == wire.Code_OK && response.Reservation == nil {
-			p.AwaitCredits(p.Now+controlTimeout, func() {
-				if key := postings.AccountKey(stored.Account); p.Ledger.Reservations.Find(key, new(postings.NewName([]byte(stored.PaymentName)))).GetId() == stored.Id {
-					p.Counters["reservations_abandoned"]++
-					p.ProposeRelease(key, stored.PaymentName, stored.Id)
-				}
-			})
+	key := postings.AccountKey(stored.Account)
+	p.awaitDecider(key, stored.DeciderId, stored.Id, p.Now+controlTimeout, func() {
+		if p.Ledger.Reservations.Find(key, new(postings.NewName([]byte(stored.PaymentName)))).GetId() == stored.Id {
+			p.Counters["reservations_abandoned"]++
+			p.ProposeRelease(key, stored.PaymentName, stored.Id)
 		}
 	})
+}
+
+// AwaitParts calls resume once an account that has reservations has every part that was confirmed before now. It needs only the shards of
+// their Deciders, and drops resume after deadline.
+func (p *Participant) AwaitParts(key postings.AccountKey, deadline time.Duration, resume func()) {
+	deciderIDs := p.Ledger.Reservations.ListDeciders(key)
+	slices.SortStableFunc(deciderIDs, func(first, second string) int { return p.GetShard(first) - p.GetShard(second) })
+	deciderIDs = slices.CompactFunc(deciderIDs, func(first, second string) bool { return p.GetShard(first) == p.GetShard(second) })
+	pendingCount := len(deciderIDs)
+	for _, deciderID := range deciderIDs {
+		p.awaitDecider(key, deciderID, 0, deadline, func() {
+			if pendingCount--; pendingCount == 0 {
+				resume()
+			}
+		})
+	}
+}
+
+// awaitDecider calls resume once the shard has applied what the shard of deciderID has sent it so far, unless a decision there may still use
+// reservationID. Below version.V7, the answer lacks the end of that stream, so it takes a round of the credit barrier, which needs every shard.
+func (p *Participant) awaitDecider(key postings.AccountKey, deciderID string, reservationID uint64, deadline time.Duration, resume func()) {
+	terms := &wire.Reservation{Id: reservationID}
+	if p.ClusterVersion >= version.V7 {
+		terms.PayerId = string(p.Ledger.Accounts.GetAccountID(key))
+	}
+	p.CallShard(&wire.Request{Operation: wire.Operation_CHECK_RESERVATION, Account: deciderID, Terms: &wire.Terms{Reservation: terms}}, deadline, func(response *wire.Response) {
+		if response.Code == wire.Code_OK && response.Reservation == nil {
+			if response.CreditOffset == nil {
+				p.AwaitCredits(deadline, resume)
+			} else if waiter := (streamWaiter{p.GetShard(deciderID), *response.CreditOffset, resume}); !p.tryResume(waiter) {
+				p.streamWaiters.AddItem(waiter, deadline)
+			}
+		}
+	})
+}
+
+func (p *Participant) tryResume(waiter streamWaiter) bool {
+	hasCredits := p.Ledger.GetCreditCursor(waiter.shard).Offset >= waiter.offset
+	if hasCredits {
+		waiter.resume()
+	}
+	return hasCredits
 }
 
 // ProposeRelease removes a reservation that no decision can use. A leader that has yet to learn of version.V6 leaves it to a later check.

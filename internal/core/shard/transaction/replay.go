@@ -40,7 +40,7 @@ func (d *Decider) finishSurvivingReplay(a *attempt) bool {
 	}
 	response := a.payers[index].survivor
 	for _, p := range a.payers {
-		if p.reservationID != 0 {
+		if p.amount > 0 {
 			response = newReplayFailure(a.operation, pb.ReplayOutcome_ambiguous, "its answer does not tell whether a summary includes the legs of account %q", p.accountID)
 			break
 		}

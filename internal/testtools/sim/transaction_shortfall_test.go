@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
+)
+
+// pendingResult is that of an operation that was sent once. Result is nil until the answer.
+type pendingResult struct{ *pb.Result }
+
+func (r *clockRun) sendText(region int, timeout time.Duration, format string, arguments ...any) *pendingResult {
+	operation, pending := new(pb.Operation), new(pendingResult)
+	require.NoError(r.t, protojson.Unmarshal(fmt.Appendf(nil, format, arguments...), operation))
+	r.sendOperation(region, operation, "", timeout, func(_ checker.Attempt, result *pb.Result) { pending.Result = result })
+	return pending
+}
+
+func (r *clockRun) awaitResult(pending *pendingResult) *pb.Result {
+	r.runUntil(time.Minute, func() bool { return pending.Result != nil })
+	return pending.Result
+}
+
+// awaitWrite requires an outcome.
+func (r *clockRun) awaitWrite(pending *pendingResult) *pb.WriteResponse {
+	r.t.Helper()
+	require.Nil(r.t, r.awaitResult(pending).GetError())
+	return pending.GetWrite()
+}
+
+// openPlacedAccount returns the ID of a new account whose rights stay in region.
+func (r *clockRun) openPlacedAccount(region int, balance int64) string {
+	accountID := r.newID(region)
+	r.requireWrite(region, pb.Reason_none, `{"create_account": {"id": %q, "currency": "USD", "opening_balance": %d, "rights_regions": [%q]}}`,
+		accountID, balance, r.cluster.Regions[region].Name)
+	return accountID
+}
+
+func (r *clockRun) formatSweep(payerID string) string {
+	return fmt.Sprintf(`{"create_transaction": {"id": %q, "legs": [{"from": %q, "to": "us.shop", "amount": %d, "up_to": true}]}}`, r.newID(regionUS), payerID, sweepAmount)
+}
+
+func (r *clockRun) formatOverdraft(payerID, creditID string, amount int64) string {
+	return fmt.Sprintf(`{"create_transaction": {"id": %q, "legs": [{"from": %q, "to": "us.shop", "amount": %d, "up_to": true}, `+
+		`{"from": %q, "to": "us.shop", "remainder_of": 0}]}}`, r.newID(regionUS), payerID, amount, creditID)
+}
+
+// repeatWhilePending sends the operation of format, with a new ID each time, until pending has its result.
+func (r *clockRun) repeatWhilePending(pending *pendingResult, region int, format, accountID string) {
+	for pending.Result == nil {
+		r.sendText(region, server.DefaultTimeout, format, accountID, r.newID(region))
+		r.runFor(10 * time.Millisecond)
+	}
+}
+
+// The region eu passes the barrier of the sweep long before ap. A deposit there then precedes a withdrawal here.
+func TestSweepMovesNoLessThanTheLowestBalance(t *testing.T) {
+	r := startClockRun(t, 4)
+	for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 40 * time.Millisecond {
+		payerID := r.openPlacedAccount(regionUS, 100)
+		r.runFor(500 * time.Millisecond)
+		sweep := r.sendText(regionUS, 5*time.Second, "%s", r.formatSweep(payerID))
+		r.runFor(delay)
+		r.requireWrite(regionAP, pb.Reason_none, `{"deposit": {"account_id": %q, "id": "ap.deposit", "amount": 100}}`, payerID)
+		withdrawal := r.sendText(regionUS, 5*time.Second, `{"withdraw": {"account_id": %q, "id": "us.withdrawal", "amount": 100}}`, payerID)
+		require.GreaterOrEqual(t, r.awaitWrite(sweep).Transaction.Legs[0].Amount, int64(100), "delay %v", delay)
+		r.awaitWrite(withdrawal)
+	}
+}
+
+// Each barrier of the sweep has a withdrawal, unless those wait for it.
+func TestSweepEmptiesAnAccountDuringAStreamOfDebits(t *testing.T) {
+	r := startClockRun(t, 2)
+	for _, localOnly := range []bool{false, true} {
+		payerID := r.openPlacedAccount(regionUS, 100_000)
+		r.runFor(500 * time.Millisecond)
+		sweep := r.sendText(regionUS, server.DefaultTimeout, "%s", r.formatSweep(payerID))
+		r.repeatWhilePending(sweep, regionUS, `{"withdraw": {"account_id": %q, "id": %q, "amount": 1, "local_only": `+fmt.Sprint(localOnly)+`}}`, payerID)
+		require.Greater(t, r.awaitWrite(sweep).Transaction.Legs[0].Amount, int64(99_000))
+		require.Equal(t, "0", r.executeOperation(regionUS, `{"get_account": {"id": %q}}`, payerID).GetAccount().GetBalance())
+	}
+}
+
+// The two payers always have 100 together. It moves to the first one, and with returnDelay back again.
+func TestOverdraftIsNotRefusedWhileItsMoneyMovesBetweenThePayers(t *testing.T) {
+	r := startClockRun(t, 2)
+	for _, returnDelay := range []time.Duration{0, 200 * time.Millisecond, 280 * time.Millisecond} {
+		for delay := 60 * time.Millisecond; delay < 300*time.Millisecond; delay += 40 * time.Millisecond {
+			payerID, creditID := r.openPlacedAccount(regionEU, 0), r.openPlacedAccount(regionEU, 100)
+			r.runFor(500 * time.Millisecond)
+			overdraft := r.sendText(regionUS, 5*time.Second, "%s", r.formatOverdraft(payerID, creditID, 100))
+			r.runFor(delay)
+			const transfer = `{"transfer": {"account_id": %q, "id": "eu.move", "payees": [{"to": %q, "amount": 100}]}}`
+			if r.sendText(regionEU, 5*time.Second, transfer, creditID, payerID); returnDelay > 0 {
+				r.runFor(returnDelay)
+				r.sendText(regionEU, 5*time.Second, transfer, payerID, creditID)
+			}
+			require.Equal(t, "none", r.awaitWrite(overdraft).Reason.String(), "delays %v and %v", delay, returnDelay)
+		}
+	}
+}
+
+func TestUncoveredOverdraftIsRefusedDuringAStreamOfSmallCredits(t *testing.T) {
+	r := startClockRun(t, 2)
+	payerID, creditID := r.openPlacedAccount(regionUS, 0), r.openPlacedAccount(regionUS, 100)
+	overdraft := r.sendText(regionUS, server.DefaultTimeout, "%s", r.formatOverdraft(payerID, creditID, 100_000))
+	r.repeatWhilePending(overdraft, regionUS, `{"deposit": {"account_id": %q, "id": %q, "amount": 1}}`, payerID)
+	require.Equal(t, "insufficient_funds", r.awaitWrite(overdraft).Reason.String())
+}
+
+func TestShortfallInAPartitionLeavesNoKnownMoney(t *testing.T) {
+	r := startClockRun(t, 2)
+	creditID, localID := r.openPlacedAccount(regionUS, 500), r.openPlacedAccount(regionUS, 30)
+	splitID := r.openPlacedAccount(regionEU, 600)
+	r.runFor(2 * time.Second)
+	r.setBlockedCount(regionEU, 1)
+	r.runFor(2 * time.Second)
+	r.requireWrite(regionUS, pb.Reason_none, `{"deposit": {"account_id": %q, "id": "us.deposit", "amount": 400}}`, splitID)
+
+	require.Equal(t, "rights_unavailable", r.getOutcome(regionUS, r.formatOverdraft(splitID, creditID, 800)))
+	sweep := r.formatSweep(splitID)
+	require.Equal(t, codes.Unavailable.String(), r.getOutcome(regionUS, sweep))
+	covered := r.executeOperation(regionUS, "%s", r.formatOverdraft(localID, creditID, 100)).GetWrite().GetTransaction()
+	require.EqualValues(t, 70, covered.Legs[1].Amount)
+	require.True(t, covered.RightsUnreachable)
+
+	r.setBlockedCount(regionEU, 0)
+	r.runFor(convergenceLimit)
+	require.EqualValues(t, 1000, r.executeOperation(regionUS, "%s", sweep).GetWrite().GetTransaction().Legs[0].Amount)
+}
