@@ -157,7 +157,7 @@ func printReplayReport(output io.Writer, flags *apiFlags, report *replay.Report)
 	}
 	if count := len(report.InferredForwardings); count > 0 {
 		err = errors.Join(err, fmt.Errorf("the replay has made the %d listed forwarding transfers past a freeze or closure, since confirmed debits lacked that money, "+
-			"and no further run lists them; if the record lacks a credit that had funded those debits, transfer the amounts back after the opening", count))
+			"which does not prevent the opening; if the record lacks a credit that had funded those debits, add its line and replay again, which reverses them", count))
 	}
 	return err
 }

@@ -711,8 +711,11 @@ type Replay struct {
 	ReturningAmount  int64               `protobuf:"varint,16,opt,name=returning_amount,json=returningAmount,proto3" json:"returning_amount,omitempty"`
 	IsSummarized     bool                `protobuf:"varint,17,opt,name=is_summarized,json=isSummarized,proto3" json:"is_summarized,omitempty"`
 	ReturningAmounts map[string]int64    `protobuf:"bytes,90,rep,name=returning_amounts,json=returningAmounts,proto3" json:"returning_amounts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	ShareForwarding  *v1.ShareForwarding `protobuf:"bytes,120,opt,name=share_forwarding,json=shareForwarding,proto3" json:"share_forwarding,omitempty"`
-	TokenName        string              `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	// Only a node of an earlier release sets it.
+	ShareForwarding *v1.ShareForwarding `protobuf:"bytes,120,opt,name=share_forwarding,json=shareForwarding,proto3" json:"share_forwarding,omitempty"`
+	// Cluster version 7.
+	ClosedAccountQuery *v1.ClosedAccountQuery `protobuf:"bytes,150,opt,name=closed_account_query,json=closedAccountQuery,proto3" json:"closed_account_query,omitempty"`
+	TokenName          string                 `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// If set, only the match record is replayed, which leads to the prefix of this region. Cluster version 7.
 	MatchedRegion *uint32 `protobuf:"varint,160,opt,name=matched_region,json=matchedRegion,proto3,oneof" json:"matched_region,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -850,6 +853,13 @@ func (x *Replay) GetReturningAmounts() map[string]int64 {
 func (x *Replay) GetShareForwarding() *v1.ShareForwarding {
 	if x != nil {
 		return x.ShareForwarding
+	}
+	return nil
+}
+
+func (x *Replay) GetClosedAccountQuery() *v1.ClosedAccountQuery {
+	if x != nil {
+		return x.ClosedAccountQuery
 	}
 	return nil
 }
@@ -2181,12 +2191,12 @@ type Response struct {
 	PaymentChecksum    *uint64               `protobuf:"fixed64,98,opt,name=payment_checksum,json=paymentChecksum,proto3,oneof" json:"payment_checksum,omitempty"`
 	UnpaidAdvances     *v1.UnpaidAdvanceList `protobuf:"bytes,99,opt,name=unpaid_advances,json=unpaidAdvances,proto3" json:"unpaid_advances,omitempty"`
 	// As in escrowdb.v1.ReplayResult. Cluster version 5.
-	AccountKey       *uint32                 `protobuf:"varint,100,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
-	ForwardedCount   *uint32                 `protobuf:"varint,120,opt,name=forwarded_count,json=forwardedCount,proto3,oneof" json:"forwarded_count,omitempty"`
-	LateRestrictions *v1.LateRestrictionList `protobuf:"bytes,121,opt,name=late_restrictions,json=lateRestrictions,proto3" json:"late_restrictions,omitempty"`
-	Listing          *ListingPage            `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
-	AccountPage      *AccountPage            `protobuf:"bytes,140,opt,name=account_page,json=accountPage,proto3" json:"account_page,omitempty"`
-	Reservation      *ReservationOutcome     `protobuf:"bytes,92,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	AccountKey *uint32 `protobuf:"varint,100,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
+	// Cluster version 7.
+	ClosedAccountPage *v1.ClosedAccountPage `protobuf:"bytes,150,opt,name=closed_account_page,json=closedAccountPage,proto3" json:"closed_account_page,omitempty"`
+	Listing           *ListingPage          `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	AccountPage       *AccountPage          `protobuf:"bytes,140,opt,name=account_page,json=accountPage,proto3" json:"account_page,omitempty"`
+	Reservation       *ReservationOutcome   `protobuf:"bytes,92,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// The committed end of the credit stream to the shard of Reservation.payer_id. Cluster version 7.
 	CreditOffset *uint64 `protobuf:"varint,141,opt,name=credit_offset,json=creditOffset,proto3,oneof" json:"credit_offset,omitempty"`
 	// With NOT_FOUND: the account that does not exist, if that is the cause.
@@ -2471,16 +2481,9 @@ func (x *Response) GetAccountKey() uint32 {
 	return 0
 }
 
-func (x *Response) GetForwardedCount() uint32 {
-	if x != nil && x.ForwardedCount != nil {
-		return *x.ForwardedCount
-	}
-	return 0
-}
-
-func (x *Response) GetLateRestrictions() *v1.LateRestrictionList {
+func (x *Response) GetClosedAccountPage() *v1.ClosedAccountPage {
 	if x != nil {
-		return x.LateRestrictions
+		return x.ClosedAccountPage
 	}
 	return nil
 }
@@ -3261,7 +3264,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12#\n" +
 	"\rarrival_count\x18\x02 \x01(\x04R\farrivalCount\x12%\n" +
 	"\x0ecredit_sources\x18\x03 \x03(\rR\rcreditSources\x12+\n" +
-	"\x11credit_timestamps\x18\x04 \x03(\x06R\x10creditTimestamps\"\xc6\a\n" +
+	"\x11credit_timestamps\x18\x04 \x03(\x06R\x10creditTimestamps\"\x9a\b\n" +
 	"\x06Replay\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
@@ -3277,7 +3280,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x10returning_amount\x18\x10 \x01(\x03R\x0freturningAmount\x12#\n" +
 	"\ris_summarized\x18\x11 \x01(\bR\fisSummarized\x12X\n" +
 	"\x11returning_amounts\x18Z \x03(\v2+.escrowdb.wire.Replay.ReturningAmountsEntryR\x10returningAmounts\x12G\n" +
-	"\x10share_forwarding\x18x \x01(\v2\x1c.escrowdb.v1.ShareForwardingR\x0fshareForwarding\x12\x1d\n" +
+	"\x10share_forwarding\x18x \x01(\v2\x1c.escrowdb.v1.ShareForwardingR\x0fshareForwarding\x12R\n" +
+	"\x14closed_account_query\x18\x96\x01 \x01(\v2\x1f.escrowdb.v1.ClosedAccountQueryR\x12closedAccountQuery\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12+\n" +
 	"\x0ematched_region\x18\xa0\x01 \x01(\rH\x01R\rmatchedRegion\x88\x01\x01\x1aC\n" +
@@ -3392,7 +3396,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
 	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\x12'\n" +
 	"\x0ffinal_timestamp\x18\x05 \x01(\x06R\x0efinalTimestamp\x12'\n" +
-	"\x0frestore_lineage\x18\x06 \x03(\x06R\x0erestoreLineage\"\x82\x12\n" +
+	"\x0frestore_lineage\x18\x06 \x03(\x06R\x0erestoreLineage\"\xce\x11\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -3431,13 +3435,12 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x10payment_checksum\x18b \x01(\x06H\x02R\x0fpaymentChecksum\x88\x01\x01\x12G\n" +
 	"\x0funpaid_advances\x18c \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListR\x0eunpaidAdvances\x12$\n" +
 	"\vaccount_key\x18d \x01(\rH\x03R\n" +
-	"accountKey\x88\x01\x01\x12,\n" +
-	"\x0fforwarded_count\x18x \x01(\rH\x04R\x0eforwardedCount\x88\x01\x01\x12M\n" +
-	"\x11late_restrictions\x18y \x01(\v2 .escrowdb.v1.LateRestrictionListR\x10lateRestrictions\x124\n" +
+	"accountKey\x88\x01\x01\x12O\n" +
+	"\x13closed_account_page\x18\x96\x01 \x01(\v2\x1e.escrowdb.v1.ClosedAccountPageR\x11closedAccountPage\x124\n" +
 	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12>\n" +
 	"\faccount_page\x18\x8c\x01 \x01(\v2\x1a.escrowdb.wire.AccountPageR\vaccountPage\x12C\n" +
 	"\vreservation\x18\\ \x01(\v2!.escrowdb.wire.ReservationOutcomeR\vreservation\x12)\n" +
-	"\rcredit_offset\x18\x8d\x01 \x01(\x04H\x05R\fcreditOffset\x88\x01\x01\x12'\n" +
+	"\rcredit_offset\x18\x8d\x01 \x01(\x04H\x04R\fcreditOffset\x88\x01\x01\x12'\n" +
 	"\x0fmissing_account\x18[ \x01(\tR\x0emissingAccount\x12+\n" +
 	"\x06timing\x18o \x01(\v2\x13.escrowdb.v1.TimingR\x06timing\x12\x1d\n" +
 	"\n" +
@@ -3448,9 +3451,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x14_surviving_timestampB\x13\n" +
 	"\x11_is_hold_releasedB\x13\n" +
 	"\x11_payment_checksumB\x0e\n" +
-	"\f_account_keyB\x12\n" +
-	"\x10_forwarded_countB\x10\n" +
-	"\x0e_credit_offsetJ\x04\bM\x10N\"\xa1\x03\n" +
+	"\f_account_keyB\x10\n" +
+	"\x0e_credit_offsetJ\x04\bx\x10yJ\x04\by\x10zJ\x04\bM\x10N\"\xa1\x03\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -3598,62 +3600,63 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_wire_request_proto_goTypes = []any{
-	(Operation)(0),                 // 0: escrowdb.wire.Operation
-	(Code)(0),                      // 1: escrowdb.wire.Code
-	(*Request)(nil),                // 2: escrowdb.wire.Request
-	(*SessionRead)(nil),            // 3: escrowdb.wire.SessionRead
-	(*Replay)(nil),                 // 4: escrowdb.wire.Replay
-	(*Hint)(nil),                   // 5: escrowdb.wire.Hint
-	(*Terms)(nil),                  // 6: escrowdb.wire.Terms
-	(*CoverageQuery)(nil),          // 7: escrowdb.wire.CoverageQuery
-	(*Reservation)(nil),            // 8: escrowdb.wire.Reservation
-	(*HistoryMark)(nil),            // 9: escrowdb.wire.HistoryMark
-	(*ReservationOutcome)(nil),     // 10: escrowdb.wire.ReservationOutcome
-	(*StatementQuery)(nil),         // 11: escrowdb.wire.StatementQuery
-	(*StatementPage)(nil),          // 12: escrowdb.wire.StatementPage
-	(*CutOff)(nil),                 // 13: escrowdb.wire.CutOff
-	(*ListingPosition)(nil),        // 14: escrowdb.wire.ListingPosition
-	(*ListingPage)(nil),            // 15: escrowdb.wire.ListingPage
-	(*Partition)(nil),              // 16: escrowdb.wire.Partition
-	(*AccountRange)(nil),           // 17: escrowdb.wire.AccountRange
-	(*AccountListing)(nil),         // 18: escrowdb.wire.AccountListing
-	(*AccountPage)(nil),            // 19: escrowdb.wire.AccountPage
-	(*FeedPage)(nil),               // 20: escrowdb.wire.FeedPage
-	(*Response)(nil),               // 21: escrowdb.wire.Response
-	(*AccountState)(nil),           // 22: escrowdb.wire.AccountState
-	(*ResolvedPayee)(nil),          // 23: escrowdb.wire.ResolvedPayee
-	(*Position)(nil),               // 24: escrowdb.wire.Position
-	(*CurrencySums)(nil),           // 25: escrowdb.wire.CurrencySums
-	(*ShardAudit)(nil),             // 26: escrowdb.wire.ShardAudit
-	(*KeyQuery)(nil),               // 27: escrowdb.wire.KeyQuery
-	(*FoundPosting)(nil),           // 28: escrowdb.wire.FoundPosting
-	nil,                            // 29: escrowdb.wire.Replay.ReturningAmountsEntry
-	(*v1.Payee)(nil),               // 30: escrowdb.v1.Payee
-	(*v1.ReadStreamRequest)(nil),   // 31: escrowdb.v1.ReadStreamRequest
-	(v1.Reason)(0),                 // 32: escrowdb.v1.Reason
-	(*v1.AdjustedHold)(nil),        // 33: escrowdb.v1.AdjustedHold
-	(*v1.HoldSettlement)(nil),      // 34: escrowdb.v1.HoldSettlement
-	(*v1.ReplayedRegions)(nil),     // 35: escrowdb.v1.ReplayedRegions
-	(*v1.ShareForwarding)(nil),     // 36: escrowdb.v1.ShareForwarding
-	(*v1.Transaction)(nil),         // 37: escrowdb.v1.Transaction
-	(*timestamppb.Timestamp)(nil),  // 38: google.protobuf.Timestamp
-	(*v1.Statement)(nil),           // 39: escrowdb.v1.Statement
-	(*v1.Hold)(nil),                // 40: escrowdb.v1.Hold
-	(*v1.Payment)(nil),             // 41: escrowdb.v1.Payment
-	(*v1.Entry)(nil),               // 42: escrowdb.v1.Entry
-	(*v1.Audit)(nil),               // 43: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),          // 44: escrowdb.v1.NodeStatus
-	(*v1.RegionProgress)(nil),      // 45: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil),  // 46: escrowdb.v1.ReadStreamResponse
-	(v1.ReplayOutcome)(0),          // 47: escrowdb.v1.ReplayOutcome
-	(*v1.PeriodDigestList)(nil),    // 48: escrowdb.v1.PeriodDigestList
-	(*v1.UnpaidAdvanceList)(nil),   // 49: escrowdb.v1.UnpaidAdvanceList
-	(*v1.LateRestrictionList)(nil), // 50: escrowdb.v1.LateRestrictionList
-	(*v1.Timing)(nil),              // 51: escrowdb.v1.Timing
-	(*v1.ErrorDetails)(nil),        // 52: escrowdb.v1.ErrorDetails
-	(*v1.Freeze)(nil),              // 53: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),       // 54: escrowdb.v1.PlacementHint
-	(*v1.Closure)(nil),             // 55: escrowdb.v1.Closure
+	(Operation)(0),                // 0: escrowdb.wire.Operation
+	(Code)(0),                     // 1: escrowdb.wire.Code
+	(*Request)(nil),               // 2: escrowdb.wire.Request
+	(*SessionRead)(nil),           // 3: escrowdb.wire.SessionRead
+	(*Replay)(nil),                // 4: escrowdb.wire.Replay
+	(*Hint)(nil),                  // 5: escrowdb.wire.Hint
+	(*Terms)(nil),                 // 6: escrowdb.wire.Terms
+	(*CoverageQuery)(nil),         // 7: escrowdb.wire.CoverageQuery
+	(*Reservation)(nil),           // 8: escrowdb.wire.Reservation
+	(*HistoryMark)(nil),           // 9: escrowdb.wire.HistoryMark
+	(*ReservationOutcome)(nil),    // 10: escrowdb.wire.ReservationOutcome
+	(*StatementQuery)(nil),        // 11: escrowdb.wire.StatementQuery
+	(*StatementPage)(nil),         // 12: escrowdb.wire.StatementPage
+	(*CutOff)(nil),                // 13: escrowdb.wire.CutOff
+	(*ListingPosition)(nil),       // 14: escrowdb.wire.ListingPosition
+	(*ListingPage)(nil),           // 15: escrowdb.wire.ListingPage
+	(*Partition)(nil),             // 16: escrowdb.wire.Partition
+	(*AccountRange)(nil),          // 17: escrowdb.wire.AccountRange
+	(*AccountListing)(nil),        // 18: escrowdb.wire.AccountListing
+	(*AccountPage)(nil),           // 19: escrowdb.wire.AccountPage
+	(*FeedPage)(nil),              // 20: escrowdb.wire.FeedPage
+	(*Response)(nil),              // 21: escrowdb.wire.Response
+	(*AccountState)(nil),          // 22: escrowdb.wire.AccountState
+	(*ResolvedPayee)(nil),         // 23: escrowdb.wire.ResolvedPayee
+	(*Position)(nil),              // 24: escrowdb.wire.Position
+	(*CurrencySums)(nil),          // 25: escrowdb.wire.CurrencySums
+	(*ShardAudit)(nil),            // 26: escrowdb.wire.ShardAudit
+	(*KeyQuery)(nil),              // 27: escrowdb.wire.KeyQuery
+	(*FoundPosting)(nil),          // 28: escrowdb.wire.FoundPosting
+	nil,                           // 29: escrowdb.wire.Replay.ReturningAmountsEntry
+	(*v1.Payee)(nil),              // 30: escrowdb.v1.Payee
+	(*v1.ReadStreamRequest)(nil),  // 31: escrowdb.v1.ReadStreamRequest
+	(v1.Reason)(0),                // 32: escrowdb.v1.Reason
+	(*v1.AdjustedHold)(nil),       // 33: escrowdb.v1.AdjustedHold
+	(*v1.HoldSettlement)(nil),     // 34: escrowdb.v1.HoldSettlement
+	(*v1.ReplayedRegions)(nil),    // 35: escrowdb.v1.ReplayedRegions
+	(*v1.ShareForwarding)(nil),    // 36: escrowdb.v1.ShareForwarding
+	(*v1.ClosedAccountQuery)(nil), // 37: escrowdb.v1.ClosedAccountQuery
+	(*v1.Transaction)(nil),        // 38: escrowdb.v1.Transaction
+	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
+	(*v1.Statement)(nil),          // 40: escrowdb.v1.Statement
+	(*v1.Hold)(nil),               // 41: escrowdb.v1.Hold
+	(*v1.Payment)(nil),            // 42: escrowdb.v1.Payment
+	(*v1.Entry)(nil),              // 43: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 44: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 45: escrowdb.v1.NodeStatus
+	(*v1.RegionProgress)(nil),     // 46: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 47: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),         // 48: escrowdb.v1.ReplayOutcome
+	(*v1.PeriodDigestList)(nil),   // 49: escrowdb.v1.PeriodDigestList
+	(*v1.UnpaidAdvanceList)(nil),  // 50: escrowdb.v1.UnpaidAdvanceList
+	(*v1.ClosedAccountPage)(nil),  // 51: escrowdb.v1.ClosedAccountPage
+	(*v1.Timing)(nil),             // 52: escrowdb.v1.Timing
+	(*v1.ErrorDetails)(nil),       // 53: escrowdb.v1.ErrorDetails
+	(*v1.Freeze)(nil),             // 54: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 55: escrowdb.v1.PlacementHint
+	(*v1.Closure)(nil),            // 56: escrowdb.v1.Closure
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
@@ -3676,59 +3679,60 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	35, // 17: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
 	29, // 18: escrowdb.wire.Replay.returning_amounts:type_name -> escrowdb.wire.Replay.ReturningAmountsEntry
 	36, // 19: escrowdb.wire.Replay.share_forwarding:type_name -> escrowdb.v1.ShareForwarding
-	0,  // 20: escrowdb.wire.Terms.follow_up:type_name -> escrowdb.wire.Operation
-	7,  // 21: escrowdb.wire.Terms.coverage_query:type_name -> escrowdb.wire.CoverageQuery
-	37, // 22: escrowdb.wire.Terms.transaction:type_name -> escrowdb.v1.Transaction
-	8,  // 23: escrowdb.wire.Terms.reservation:type_name -> escrowdb.wire.Reservation
-	9,  // 24: escrowdb.wire.Reservation.history_mark:type_name -> escrowdb.wire.HistoryMark
-	9,  // 25: escrowdb.wire.ReservationOutcome.history_mark:type_name -> escrowdb.wire.HistoryMark
-	38, // 26: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	38, // 27: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	39, // 28: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	11, // 29: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	38, // 30: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
-	40, // 31: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
-	41, // 32: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
-	14, // 33: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
-	13, // 34: escrowdb.wire.AccountListing.cut_off:type_name -> escrowdb.wire.CutOff
-	16, // 35: escrowdb.wire.AccountListing.partition:type_name -> escrowdb.wire.Partition
-	17, // 36: escrowdb.wire.AccountListing.remainder:type_name -> escrowdb.wire.AccountRange
-	18, // 37: escrowdb.wire.AccountPage.next:type_name -> escrowdb.wire.AccountListing
-	1,  // 38: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	32, // 39: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	22, // 40: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	41, // 41: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	42, // 42: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	43, // 43: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	44, // 44: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	23, // 45: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	24, // 46: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	26, // 47: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	40, // 48: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	45, // 49: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	12, // 50: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	20, // 51: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	46, // 52: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	47, // 53: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	28, // 54: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	48, // 55: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	49, // 56: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	50, // 57: escrowdb.wire.Response.late_restrictions:type_name -> escrowdb.v1.LateRestrictionList
-	15, // 58: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	19, // 59: escrowdb.wire.Response.account_page:type_name -> escrowdb.wire.AccountPage
-	10, // 60: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
-	51, // 61: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
-	52, // 62: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
-	53, // 63: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	54, // 64: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	55, // 65: escrowdb.wire.AccountState.closure:type_name -> escrowdb.v1.Closure
-	16, // 66: escrowdb.wire.Position.feed_partition:type_name -> escrowdb.wire.Partition
-	25, // 67: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	37, // 20: escrowdb.wire.Replay.closed_account_query:type_name -> escrowdb.v1.ClosedAccountQuery
+	0,  // 21: escrowdb.wire.Terms.follow_up:type_name -> escrowdb.wire.Operation
+	7,  // 22: escrowdb.wire.Terms.coverage_query:type_name -> escrowdb.wire.CoverageQuery
+	38, // 23: escrowdb.wire.Terms.transaction:type_name -> escrowdb.v1.Transaction
+	8,  // 24: escrowdb.wire.Terms.reservation:type_name -> escrowdb.wire.Reservation
+	9,  // 25: escrowdb.wire.Reservation.history_mark:type_name -> escrowdb.wire.HistoryMark
+	9,  // 26: escrowdb.wire.ReservationOutcome.history_mark:type_name -> escrowdb.wire.HistoryMark
+	39, // 27: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	39, // 28: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	40, // 29: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	11, // 30: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	39, // 31: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
+	41, // 32: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
+	42, // 33: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
+	14, // 34: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
+	13, // 35: escrowdb.wire.AccountListing.cut_off:type_name -> escrowdb.wire.CutOff
+	16, // 36: escrowdb.wire.AccountListing.partition:type_name -> escrowdb.wire.Partition
+	17, // 37: escrowdb.wire.AccountListing.remainder:type_name -> escrowdb.wire.AccountRange
+	18, // 38: escrowdb.wire.AccountPage.next:type_name -> escrowdb.wire.AccountListing
+	1,  // 39: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	32, // 40: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	22, // 41: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	42, // 42: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	43, // 43: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	44, // 44: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	45, // 45: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	23, // 46: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	24, // 47: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	26, // 48: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	41, // 49: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	46, // 50: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	12, // 51: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	20, // 52: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	47, // 53: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	48, // 54: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	28, // 55: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
+	49, // 56: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	50, // 57: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	51, // 58: escrowdb.wire.Response.closed_account_page:type_name -> escrowdb.v1.ClosedAccountPage
+	15, // 59: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	19, // 60: escrowdb.wire.Response.account_page:type_name -> escrowdb.wire.AccountPage
+	10, // 61: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
+	52, // 62: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
+	53, // 63: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
+	54, // 64: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	55, // 65: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	56, // 66: escrowdb.wire.AccountState.closure:type_name -> escrowdb.v1.Closure
+	16, // 67: escrowdb.wire.Position.feed_partition:type_name -> escrowdb.wire.Partition
+	25, // 68: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

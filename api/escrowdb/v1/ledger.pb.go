@@ -6049,8 +6049,12 @@ type AnsweredWrite struct {
 	IsSummarized *bool `protobuf:"varint,9,opt,name=is_summarized,json=isSummarized,proto3,oneof" json:"is_summarized,omitempty"`
 	// The returning_amount of a confirmed transaction.
 	ReturningAmounts *PayerAmounts `protobuf:"bytes,40,opt,name=returning_amounts,json=returningAmounts,proto3,oneof" json:"returning_amounts,omitempty"`
-	// Without an answer: the write's shard forwards the shares of its closed accounts, which a closed region otherwise keeps.
+	// Set by the replay of cluster version 6, and rejected as invalid.
 	ShareForwarding *ShareForwarding `protobuf:"bytes,50,opt,name=share_forwarding,json=shareForwarding,proto3,oneof" json:"share_forwarding,omitempty"`
+	// Without an answer: the result has a closed_account_page of the write's shard. Cluster version 7.
+	ClosedAccountQuery *ClosedAccountQuery `protobuf:"bytes,150,opt,name=closed_account_query,json=closedAccountQuery,proto3,oneof" json:"closed_account_query,omitempty"`
+	// The request is a forwarding transfer, with the id REGION.forward~TIMESTAMP. A closed region makes none by itself. Cluster version 7.
+	IsForwarding *bool `protobuf:"varint,151,opt,name=is_forwarding,json=isForwarding,proto3,oneof" json:"is_forwarding,omitempty"`
 	// For an answer whose id has another prefix than the request's: replay not the write, but the match that leads from the request's ID to that id.
 	RestoresMatch *bool `protobuf:"varint,160,opt,name=restores_match,json=restoresMatch,proto3,oneof" json:"restores_match,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6164,6 +6168,20 @@ func (x *AnsweredWrite) GetShareForwarding() *ShareForwarding {
 	return nil
 }
 
+func (x *AnsweredWrite) GetClosedAccountQuery() *ClosedAccountQuery {
+	if x != nil {
+		return x.ClosedAccountQuery
+	}
+	return nil
+}
+
+func (x *AnsweredWrite) GetIsForwarding() bool {
+	if x != nil && x.IsForwarding != nil {
+		return *x.IsForwarding
+	}
+	return false
+}
+
 func (x *AnsweredWrite) GetRestoresMatch() bool {
 	if x != nil && x.RestoresMatch != nil {
 		return *x.RestoresMatch
@@ -6171,18 +6189,11 @@ func (x *AnsweredWrite) GetRestoresMatch() bool {
 	return false
 }
 
+// No longer supported; see AnsweredWrite.share_forwarding.
 type ShareForwarding struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The accounts that keep their shares, since their own debits are not all replayed. At most 10,000.
-	ExceptAccountIds []string `protobuf:"bytes,1,rep,name=except_account_ids,json=exceptAccountIds,proto3" json:"except_account_ids,omitempty"`
-	// If set, all other accounts keep theirs.
-	OnlyAccountId string `protobuf:"bytes,2,opt,name=only_account_id,json=onlyAccountId,proto3" json:"only_account_id,omitempty"`
-	// Forward nothing, but return the shard's late_restrictions. With only_account_id, return one for that account if it is closed.
-	ListsLateRestrictions bool `protobuf:"varint,3,opt,name=lists_late_restrictions,json=listsLateRestrictions,proto3" json:"lists_late_restrictions,omitempty"`
-	// Forward only its account: in the state before its timestamp, or without a timestamp to its only element of successor_ids.
-	LateRestriction *LateRestriction `protobuf:"bytes,4,opt,name=late_restriction,json=lateRestriction,proto3,oneof" json:"late_restriction,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareForwarding) Reset() {
@@ -6215,62 +6226,33 @@ func (*ShareForwarding) Descriptor() ([]byte, []int) {
 	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
-func (x *ShareForwarding) GetExceptAccountIds() []string {
-	if x != nil {
-		return x.ExceptAccountIds
-	}
-	return nil
-}
-
-func (x *ShareForwarding) GetOnlyAccountId() string {
-	if x != nil {
-		return x.OnlyAccountId
-	}
-	return ""
-}
-
-func (x *ShareForwarding) GetListsLateRestrictions() bool {
-	if x != nil {
-		return x.ListsLateRestrictions
-	}
-	return false
-}
-
-func (x *ShareForwarding) GetLateRestriction() *LateRestriction {
-	if x != nil {
-		return x.LateRestriction
-	}
-	return nil
-}
-
-// A closed account with a freeze or further closure that the restored region may not have applied when it made its lost forwarding transfers.
-type LateRestriction struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
-	// That of the first one that another region has made since the restored region's history ends, or 0.
-	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The restored region's share when it was listed, which stays. So a repeated replay forwards no later credit.
-	KeptAmount int64 `protobuf:"varint,3,opt,name=kept_amount,json=keptAmount,proto3" json:"kept_amount,omitempty"`
-	// The successors to which the restored region may have forwarded the account since its history ends, latest first.
-	SuccessorIds  []string `protobuf:"bytes,4,rep,name=successor_ids,json=successorIds,proto3" json:"successor_ids,omitempty"`
+// Reads the history of the write's account, newest first.
+type ClosedAccountQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The postings up to this timestamp are omitted.
+	Since uint64 `protobuf:"fixed64,1,opt,name=since,proto3" json:"since,omitempty"`
+	// List the shard's closed accounts instead that have funds in this region, or may have postings after since.
+	ListsAccounts bool `protobuf:"varint,2,opt,name=lists_accounts,json=listsAccounts,proto3" json:"lists_accounts,omitempty"`
+	// 0, or the next_page_start of the previous page.
+	PageStart     uint64 `protobuf:"varint,3,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LateRestriction) Reset() {
-	*x = LateRestriction{}
+func (x *ClosedAccountQuery) Reset() {
+	*x = ClosedAccountQuery{}
 	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LateRestriction) String() string {
+func (x *ClosedAccountQuery) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LateRestriction) ProtoMessage() {}
+func (*ClosedAccountQuery) ProtoMessage() {}
 
-func (x *LateRestriction) ProtoReflect() protoreflect.Message {
+func (x *ClosedAccountQuery) ProtoReflect() protoreflect.Message {
 	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -6282,62 +6264,207 @@ func (x *LateRestriction) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LateRestriction.ProtoReflect.Descriptor instead.
-func (*LateRestriction) Descriptor() ([]byte, []int) {
+// Deprecated: Use ClosedAccountQuery.ProtoReflect.Descriptor instead.
+func (*ClosedAccountQuery) Descriptor() ([]byte, []int) {
 	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
-func (x *LateRestriction) GetAccountId() string {
+func (x *ClosedAccountQuery) GetSince() uint64 {
 	if x != nil {
-		return x.AccountId
+		return x.Since
+	}
+	return 0
+}
+
+func (x *ClosedAccountQuery) GetListsAccounts() bool {
+	if x != nil {
+		return x.ListsAccounts
+	}
+	return false
+}
+
+func (x *ClosedAccountQuery) GetPageStart() uint64 {
+	if x != nil {
+		return x.PageStart
+	}
+	return 0
+}
+
+type ClosedAccountPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 on the last page.
+	NextPageStart uint64 `protobuf:"varint,1,opt,name=next_page_start,json=nextPageStart,proto3" json:"next_page_start,omitempty"`
+	// With lists_accounts: at most 10,000, and whether the shard has any closed account.
+	AccountIds  []string `protobuf:"bytes,2,rep,name=account_ids,json=accountIds,proto3" json:"account_ids,omitempty"`
+	HasClosures bool     `protobuf:"varint,3,opt,name=has_closures,json=hasClosures,proto3" json:"has_closures,omitempty"`
+	// Empty if the account does not exist.
+	Currency string `protobuf:"bytes,4,opt,name=currency,proto3" json:"currency,omitempty"`
+	// The account's share in this region, less its debt to it.
+	Funds int64 `protobuf:"varint,5,opt,name=funds,proto3" json:"funds,omitempty"`
+	// The shard's clock.
+	Timestamp uint64 `protobuf:"fixed64,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The other fields are set only for a closed account. This one is 0 unless the page has its opening.
+	OpeningTimestamp uint64 `protobuf:"fixed64,7,opt,name=opening_timestamp,json=openingTimestamp,proto3" json:"opening_timestamp,omitempty"`
+	// Those of all regions that have held at any time after since. One may be listed twice.
+	Closures  []*AccountEvent `protobuf:"bytes,8,rep,name=closures,proto3" json:"closures,omitempty"`
+	Freezes   []*AccountEvent `protobuf:"bytes,9,rep,name=freezes,proto3" json:"freezes,omitempty"`
+	Unfreezes []*AccountEvent `protobuf:"bytes,10,rep,name=unfreezes,proto3" json:"unfreezes,omitempty"`
+	// The postings that have raised the share in this region, other than advances, forwardings and the releases of a restore.
+	Credits []*AccountEvent `protobuf:"bytes,11,rep,name=credits,proto3" json:"credits,omitempty"`
+	// This region's forwarding transfers from and to the account.
+	Forwardings   []*AccountEvent `protobuf:"bytes,12,rep,name=forwardings,proto3" json:"forwardings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosedAccountPage) Reset() {
+	*x = ClosedAccountPage{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosedAccountPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosedAccountPage) ProtoMessage() {}
+
+func (x *ClosedAccountPage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosedAccountPage.ProtoReflect.Descriptor instead.
+func (*ClosedAccountPage) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *ClosedAccountPage) GetNextPageStart() uint64 {
+	if x != nil {
+		return x.NextPageStart
+	}
+	return 0
+}
+
+func (x *ClosedAccountPage) GetAccountIds() []string {
+	if x != nil {
+		return x.AccountIds
+	}
+	return nil
+}
+
+func (x *ClosedAccountPage) GetHasClosures() bool {
+	if x != nil {
+		return x.HasClosures
+	}
+	return false
+}
+
+func (x *ClosedAccountPage) GetCurrency() string {
+	if x != nil {
+		return x.Currency
 	}
 	return ""
 }
 
-func (x *LateRestriction) GetTimestamp() uint64 {
+func (x *ClosedAccountPage) GetFunds() int64 {
+	if x != nil {
+		return x.Funds
+	}
+	return 0
+}
+
+func (x *ClosedAccountPage) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
 	}
 	return 0
 }
 
-func (x *LateRestriction) GetKeptAmount() int64 {
+func (x *ClosedAccountPage) GetOpeningTimestamp() uint64 {
 	if x != nil {
-		return x.KeptAmount
+		return x.OpeningTimestamp
 	}
 	return 0
 }
 
-func (x *LateRestriction) GetSuccessorIds() []string {
+func (x *ClosedAccountPage) GetClosures() []*AccountEvent {
 	if x != nil {
-		return x.SuccessorIds
+		return x.Closures
 	}
 	return nil
 }
 
-type LateRestrictionList struct {
+func (x *ClosedAccountPage) GetFreezes() []*AccountEvent {
+	if x != nil {
+		return x.Freezes
+	}
+	return nil
+}
+
+func (x *ClosedAccountPage) GetUnfreezes() []*AccountEvent {
+	if x != nil {
+		return x.Unfreezes
+	}
+	return nil
+}
+
+func (x *ClosedAccountPage) GetCredits() []*AccountEvent {
+	if x != nil {
+		return x.Credits
+	}
+	return nil
+}
+
+func (x *ClosedAccountPage) GetForwardings() []*AccountEvent {
+	if x != nil {
+		return x.Forwardings
+	}
+	return nil
+}
+
+// A posting of a closed account.
+type AccountEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 8,000.
-	Restrictions  []*LateRestriction `protobuf:"bytes,1,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The region that has made it.
+	Region    string `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	Timestamp uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The time of a closure, or the deadline of an expiry, which may precede timestamp.
+	DueTimestamp uint64 `protobuf:"fixed64,4,opt,name=due_timestamp,json=dueTimestamp,proto3" json:"due_timestamp,omitempty"`
+	// What it adds to the share in this region.
+	Amount int64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The successor of a closure, the payer of a credit, or the payee of a debit.
+	OtherAccountId string `protobuf:"bytes,6,opt,name=other_account_id,json=otherAccountId,proto3" json:"other_account_id,omitempty"`
+	// The freezes that it lifts, or the hold that it releases.
+	RelatedIds    []string `protobuf:"bytes,7,rep,name=related_ids,json=relatedIds,proto3" json:"related_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LateRestrictionList) Reset() {
-	*x = LateRestrictionList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+func (x *AccountEvent) Reset() {
+	*x = AccountEvent{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LateRestrictionList) String() string {
+func (x *AccountEvent) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LateRestrictionList) ProtoMessage() {}
+func (*AccountEvent) ProtoMessage() {}
 
-func (x *LateRestrictionList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+func (x *AccountEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6348,14 +6475,56 @@ func (x *LateRestrictionList) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LateRestrictionList.ProtoReflect.Descriptor instead.
-func (*LateRestrictionList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
+// Deprecated: Use AccountEvent.ProtoReflect.Descriptor instead.
+func (*AccountEvent) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
-func (x *LateRestrictionList) GetRestrictions() []*LateRestriction {
+func (x *AccountEvent) GetId() string {
 	if x != nil {
-		return x.Restrictions
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AccountEvent) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *AccountEvent) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *AccountEvent) GetDueTimestamp() uint64 {
+	if x != nil {
+		return x.DueTimestamp
+	}
+	return 0
+}
+
+func (x *AccountEvent) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *AccountEvent) GetOtherAccountId() string {
+	if x != nil {
+		return x.OtherAccountId
+	}
+	return ""
+}
+
+func (x *AccountEvent) GetRelatedIds() []string {
+	if x != nil {
+		return x.RelatedIds
 	}
 	return nil
 }
@@ -6369,7 +6538,7 @@ type PayerAmounts struct {
 
 func (x *PayerAmounts) Reset() {
 	*x = PayerAmounts{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6381,7 +6550,7 @@ func (x *PayerAmounts) String() string {
 func (*PayerAmounts) ProtoMessage() {}
 
 func (x *PayerAmounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6394,7 +6563,7 @@ func (x *PayerAmounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayerAmounts.ProtoReflect.Descriptor instead.
 func (*PayerAmounts) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *PayerAmounts) GetByPayer() map[string]int64 {
@@ -6415,7 +6584,7 @@ type ReplayedRegions struct {
 
 func (x *ReplayedRegions) Reset() {
 	*x = ReplayedRegions{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6427,7 +6596,7 @@ func (x *ReplayedRegions) String() string {
 func (*ReplayedRegions) ProtoMessage() {}
 
 func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6440,7 +6609,7 @@ func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayedRegions.ProtoReflect.Descriptor instead.
 func (*ReplayedRegions) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReplayedRegions) GetNames() []string {
@@ -6483,7 +6652,7 @@ type HoldSettlement struct {
 
 func (x *HoldSettlement) Reset() {
 	*x = HoldSettlement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6495,7 +6664,7 @@ func (x *HoldSettlement) String() string {
 func (*HoldSettlement) ProtoMessage() {}
 
 func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6508,7 +6677,7 @@ func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldSettlement.ProtoReflect.Descriptor instead.
 func (*HoldSettlement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *HoldSettlement) GetCaptured() int64 {
@@ -6584,7 +6753,7 @@ type AdjustedHold struct {
 
 func (x *AdjustedHold) Reset() {
 	*x = AdjustedHold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6596,7 +6765,7 @@ func (x *AdjustedHold) String() string {
 func (*AdjustedHold) ProtoMessage() {}
 
 func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6609,7 +6778,7 @@ func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustedHold.ProtoReflect.Descriptor instead.
 func (*AdjustedHold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *AdjustedHold) GetAmount() int64 {
@@ -6650,7 +6819,7 @@ type ReplayWritesRequest struct {
 
 func (x *ReplayWritesRequest) Reset() {
 	*x = ReplayWritesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6662,7 +6831,7 @@ func (x *ReplayWritesRequest) String() string {
 func (*ReplayWritesRequest) ProtoMessage() {}
 
 func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6675,7 +6844,7 @@ func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
 func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
@@ -6704,17 +6873,15 @@ type ReplayResult struct {
 	UnpaidAdvances *UnpaidAdvanceList `protobuf:"bytes,8,opt,name=unpaid_advances,json=unpaidAdvances,proto3,oneof" json:"unpaid_advances,omitempty"`
 	// With unanswered, while the shard has unreplayed writes: the internal key by which a digest refers to the write's account.
 	AccountKey *uint32 `protobuf:"varint,9,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
-	// With share_forwarding: the number of transfers that it has made.
-	ForwardedCount *uint32 `protobuf:"varint,20,opt,name=forwarded_count,json=forwardedCount,proto3,oneof" json:"forwarded_count,omitempty"`
-	// With share_forwarding.lists_late_restrictions.
-	LateRestrictions *LateRestrictionList `protobuf:"bytes,21,opt,name=late_restrictions,json=lateRestrictions,proto3,oneof" json:"late_restrictions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With closed_account_query.
+	ClosedAccountPage *ClosedAccountPage `protobuf:"bytes,150,opt,name=closed_account_page,json=closedAccountPage,proto3,oneof" json:"closed_account_page,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6726,7 +6893,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6739,7 +6906,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ReplayResult) GetOutcome() ReplayOutcome {
@@ -6805,16 +6972,9 @@ func (x *ReplayResult) GetAccountKey() uint32 {
 	return 0
 }
 
-func (x *ReplayResult) GetForwardedCount() uint32 {
-	if x != nil && x.ForwardedCount != nil {
-		return *x.ForwardedCount
-	}
-	return 0
-}
-
-func (x *ReplayResult) GetLateRestrictions() *LateRestrictionList {
+func (x *ReplayResult) GetClosedAccountPage() *ClosedAccountPage {
 	if x != nil {
-		return x.LateRestrictions
+		return x.ClosedAccountPage
 	}
 	return nil
 }
@@ -6829,7 +6989,7 @@ type UnpaidAdvanceList struct {
 
 func (x *UnpaidAdvanceList) Reset() {
 	*x = UnpaidAdvanceList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6841,7 +7001,7 @@ func (x *UnpaidAdvanceList) String() string {
 func (*UnpaidAdvanceList) ProtoMessage() {}
 
 func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6854,7 +7014,7 @@ func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvanceList.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvanceList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *UnpaidAdvanceList) GetAdvances() []*UnpaidAdvance {
@@ -6877,7 +7037,7 @@ type UnpaidAdvance struct {
 
 func (x *UnpaidAdvance) Reset() {
 	*x = UnpaidAdvance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6889,7 +7049,7 @@ func (x *UnpaidAdvance) String() string {
 func (*UnpaidAdvance) ProtoMessage() {}
 
 func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6902,7 +7062,7 @@ func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvance.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *UnpaidAdvance) GetAccountId() string {
@@ -6935,7 +7095,7 @@ type PeriodDigestList struct {
 
 func (x *PeriodDigestList) Reset() {
 	*x = PeriodDigestList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6947,7 +7107,7 @@ func (x *PeriodDigestList) String() string {
 func (*PeriodDigestList) ProtoMessage() {}
 
 func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6960,7 +7120,7 @@ func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigestList.ProtoReflect.Descriptor instead.
 func (*PeriodDigestList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *PeriodDigestList) GetDigests() []*PeriodDigest {
@@ -6985,7 +7145,7 @@ type PeriodDigest struct {
 
 func (x *PeriodDigest) Reset() {
 	*x = PeriodDigest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6997,7 +7157,7 @@ func (x *PeriodDigest) String() string {
 func (*PeriodDigest) ProtoMessage() {}
 
 func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7010,7 +7170,7 @@ func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigest.ProtoReflect.Descriptor instead.
 func (*PeriodDigest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *PeriodDigest) GetAfter() uint64 {
@@ -7051,7 +7211,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7063,7 +7223,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7076,7 +7236,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -7102,7 +7262,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7114,7 +7274,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7127,7 +7287,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -7183,7 +7343,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7195,7 +7355,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7208,7 +7368,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -7257,7 +7417,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7269,7 +7429,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7282,7 +7442,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -7323,7 +7483,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7335,7 +7495,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7348,7 +7508,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{82}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -7439,7 +7599,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7451,7 +7611,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[83]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7464,7 +7624,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{83}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -7673,7 +7833,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7685,7 +7845,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[84]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7698,7 +7858,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{84}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -7982,7 +8142,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7994,7 +8154,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[85]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8007,7 +8167,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{85}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -8056,7 +8216,7 @@ type ErrorDetails struct {
 
 func (x *ErrorDetails) Reset() {
 	*x = ErrorDetails{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8068,7 +8228,7 @@ func (x *ErrorDetails) String() string {
 func (*ErrorDetails) ProtoMessage() {}
 
 func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[86]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8081,7 +8241,7 @@ func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetails.ProtoReflect.Descriptor instead.
 func (*ErrorDetails) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{86}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ErrorDetails) GetCause() ErrorCause {
@@ -8134,7 +8294,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8146,7 +8306,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[87]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8159,7 +8319,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{87}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -8208,7 +8368,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[88]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8220,7 +8380,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[88]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8233,7 +8393,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{88}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -8347,7 +8507,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[89]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8359,7 +8519,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[89]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8372,7 +8532,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{89}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Timing) GetNode() string {
@@ -8453,7 +8613,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[90]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8465,7 +8625,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[90]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8478,7 +8638,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{90}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -9162,7 +9322,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\x06R\x02id\"\x86\x01\n" +
 	" ListConfigurationChangesResponse\x12:\n" +
 	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa9\a\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd8\b\n" +
 	"\rAnsweredWrite\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x122\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseR\x06answer\x12*\n" +
@@ -9174,8 +9334,11 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10returning_amount\x18\b \x01(\x03H\x05R\x0freturningAmount\x88\x01\x01\x12(\n" +
 	"\ris_summarized\x18\t \x01(\bH\x06R\fisSummarized\x88\x01\x01\x12K\n" +
 	"\x11returning_amounts\x18( \x01(\v2\x19.escrowdb.v1.PayerAmountsH\aR\x10returningAmounts\x88\x01\x01\x12L\n" +
-	"\x10share_forwarding\x182 \x01(\v2\x1c.escrowdb.v1.ShareForwardingH\bR\x0fshareForwarding\x88\x01\x01\x12+\n" +
-	"\x0erestores_match\x18\xa0\x01 \x01(\bH\tR\rrestoresMatch\x88\x01\x01B\x11\n" +
+	"\x10share_forwarding\x182 \x01(\v2\x1c.escrowdb.v1.ShareForwardingH\bR\x0fshareForwarding\x88\x01\x01\x12W\n" +
+	"\x14closed_account_query\x18\x96\x01 \x01(\v2\x1f.escrowdb.v1.ClosedAccountQueryH\tR\x12closedAccountQuery\x88\x01\x01\x12)\n" +
+	"\ris_forwarding\x18\x97\x01 \x01(\bH\n" +
+	"R\fisForwarding\x88\x01\x01\x12+\n" +
+	"\x0erestores_match\x18\xa0\x01 \x01(\bH\vR\rrestoresMatch\x88\x01\x01B\x11\n" +
 	"\x0f_hold_remainingB\x10\n" +
 	"\x0e_adjusted_holdB\x12\n" +
 	"\x10_hold_settlementB\x17\n" +
@@ -9184,23 +9347,40 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x11_returning_amountB\x10\n" +
 	"\x0e_is_summarizedB\x14\n" +
 	"\x12_returning_amountsB\x13\n" +
-	"\x11_share_forwardingB\x11\n" +
-	"\x0f_restores_match\"\x82\x02\n" +
-	"\x0fShareForwarding\x12,\n" +
-	"\x12except_account_ids\x18\x01 \x03(\tR\x10exceptAccountIds\x12&\n" +
-	"\x0fonly_account_id\x18\x02 \x01(\tR\ronlyAccountId\x126\n" +
-	"\x17lists_late_restrictions\x18\x03 \x01(\bR\x15listsLateRestrictions\x12L\n" +
-	"\x10late_restriction\x18\x04 \x01(\v2\x1c.escrowdb.v1.LateRestrictionH\x00R\x0flateRestriction\x88\x01\x01B\x13\n" +
-	"\x11_late_restriction\"\x94\x01\n" +
-	"\x0fLateRestriction\x12\x1d\n" +
+	"\x11_share_forwardingB\x17\n" +
+	"\x15_closed_account_queryB\x10\n" +
+	"\x0e_is_forwardingB\x11\n" +
+	"\x0f_restores_match\"\x17\n" +
+	"\x0fShareForwardingJ\x04\b\x01\x10\x05\"p\n" +
+	"\x12ClosedAccountQuery\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x06R\x05since\x12%\n" +
+	"\x0elists_accounts\x18\x02 \x01(\bR\rlistsAccounts\x12\x1d\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
-	"\vkept_amount\x18\x03 \x01(\x03R\n" +
-	"keptAmount\x12#\n" +
-	"\rsuccessor_ids\x18\x04 \x03(\tR\fsuccessorIds\"W\n" +
-	"\x13LateRestrictionList\x12@\n" +
-	"\frestrictions\x18\x01 \x03(\v2\x1c.escrowdb.v1.LateRestrictionR\frestrictions\"\x8d\x01\n" +
+	"page_start\x18\x03 \x01(\x04R\tpageStart\"\x93\x04\n" +
+	"\x11ClosedAccountPage\x12&\n" +
+	"\x0fnext_page_start\x18\x01 \x01(\x04R\rnextPageStart\x12\x1f\n" +
+	"\vaccount_ids\x18\x02 \x03(\tR\n" +
+	"accountIds\x12!\n" +
+	"\fhas_closures\x18\x03 \x01(\bR\vhasClosures\x12\x1a\n" +
+	"\bcurrency\x18\x04 \x01(\tR\bcurrency\x12\x14\n" +
+	"\x05funds\x18\x05 \x01(\x03R\x05funds\x12\x1c\n" +
+	"\ttimestamp\x18\x06 \x01(\x06R\ttimestamp\x12+\n" +
+	"\x11opening_timestamp\x18\a \x01(\x06R\x10openingTimestamp\x125\n" +
+	"\bclosures\x18\b \x03(\v2\x19.escrowdb.v1.AccountEventR\bclosures\x123\n" +
+	"\afreezes\x18\t \x03(\v2\x19.escrowdb.v1.AccountEventR\afreezes\x127\n" +
+	"\tunfreezes\x18\n" +
+	" \x03(\v2\x19.escrowdb.v1.AccountEventR\tunfreezes\x123\n" +
+	"\acredits\x18\v \x03(\v2\x19.escrowdb.v1.AccountEventR\acredits\x12;\n" +
+	"\vforwardings\x18\f \x03(\v2\x19.escrowdb.v1.AccountEventR\vforwardings\"\xdc\x01\n" +
+	"\fAccountEvent\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12#\n" +
+	"\rdue_timestamp\x18\x04 \x01(\x06R\fdueTimestamp\x12\x16\n" +
+	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12(\n" +
+	"\x10other_account_id\x18\x06 \x01(\tR\x0eotherAccountId\x12\x1f\n" +
+	"\vrelated_ids\x18\a \x03(\tR\n" +
+	"relatedIds\"\x8d\x01\n" +
 	"\fPayerAmounts\x12A\n" +
 	"\bby_payer\x18\x01 \x03(\v2&.escrowdb.v1.PayerAmounts.ByPayerEntryR\abyPayer\x1a:\n" +
 	"\fByPayerEntry\x12\x10\n" +
@@ -9225,7 +9405,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10amount_timestamp\x18\x04 \x01(\x06R\x0famountTimestamp\"N\n" +
 	"\x13ReplayWritesRequest\x127\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\x9b\x06\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\xe9\x05\n" +
 	"\fReplayResult\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\aoutcome\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x127\n" +
@@ -9236,18 +9416,16 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10payment_checksum\x18\a \x01(\x06H\x04R\x0fpaymentChecksum\x88\x01\x01\x12L\n" +
 	"\x0funpaid_advances\x18\b \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListH\x05R\x0eunpaidAdvances\x88\x01\x01\x12$\n" +
 	"\vaccount_key\x18\t \x01(\rH\x06R\n" +
-	"accountKey\x88\x01\x01\x12,\n" +
-	"\x0fforwarded_count\x18\x14 \x01(\rH\aR\x0eforwardedCount\x88\x01\x01\x12R\n" +
-	"\x11late_restrictions\x18\x15 \x01(\v2 .escrowdb.v1.LateRestrictionListH\bR\x10lateRestrictions\x88\x01\x01B\t\n" +
+	"accountKey\x88\x01\x01\x12T\n" +
+	"\x13closed_account_page\x18\x96\x01 \x01(\v2\x1e.escrowdb.v1.ClosedAccountPageH\aR\x11closedAccountPage\x88\x01\x01B\t\n" +
 	"\a_answerB\x11\n" +
 	"\x0f_period_digestsB\x16\n" +
 	"\x14_surviving_timestampB\x13\n" +
 	"\x11_is_hold_releasedB\x13\n" +
 	"\x11_payment_checksumB\x12\n" +
 	"\x10_unpaid_advancesB\x0e\n" +
-	"\f_account_keyB\x12\n" +
-	"\x10_forwarded_countB\x14\n" +
-	"\x12_late_restrictions\"K\n" +
+	"\f_account_keyB\x16\n" +
+	"\x14_closed_account_pageJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"K\n" +
 	"\x11UnpaidAdvanceList\x126\n" +
 	"\badvances\x18\x01 \x03(\v2\x1a.escrowdb.v1.UnpaidAdvanceR\badvances\"d\n" +
 	"\rUnpaidAdvance\x12\x1d\n" +
@@ -9556,7 +9734,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 114)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 115)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -9632,275 +9810,280 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*ListConfigurationChangesResponse)(nil), // 71: escrowdb.v1.ListConfigurationChangesResponse
 	(*AnsweredWrite)(nil),                    // 72: escrowdb.v1.AnsweredWrite
 	(*ShareForwarding)(nil),                  // 73: escrowdb.v1.ShareForwarding
-	(*LateRestriction)(nil),                  // 74: escrowdb.v1.LateRestriction
-	(*LateRestrictionList)(nil),              // 75: escrowdb.v1.LateRestrictionList
-	(*PayerAmounts)(nil),                     // 76: escrowdb.v1.PayerAmounts
-	(*ReplayedRegions)(nil),                  // 77: escrowdb.v1.ReplayedRegions
-	(*HoldSettlement)(nil),                   // 78: escrowdb.v1.HoldSettlement
-	(*AdjustedHold)(nil),                     // 79: escrowdb.v1.AdjustedHold
-	(*ReplayWritesRequest)(nil),              // 80: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 81: escrowdb.v1.ReplayResult
-	(*UnpaidAdvanceList)(nil),                // 82: escrowdb.v1.UnpaidAdvanceList
-	(*UnpaidAdvance)(nil),                    // 83: escrowdb.v1.UnpaidAdvance
-	(*PeriodDigestList)(nil),                 // 84: escrowdb.v1.PeriodDigestList
-	(*PeriodDigest)(nil),                     // 85: escrowdb.v1.PeriodDigest
-	(*ReplayWritesResponse)(nil),             // 86: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 87: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 88: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 89: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 90: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 91: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 92: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 93: escrowdb.v1.OperationBatch
-	(*ErrorDetails)(nil),                     // 94: escrowdb.v1.ErrorDetails
-	(*OperationError)(nil),                   // 95: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 96: escrowdb.v1.Result
-	(*Timing)(nil),                           // 97: escrowdb.v1.Timing
-	(*ResultBatch)(nil),                      // 98: escrowdb.v1.ResultBatch
-	nil,                                      // 99: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 100: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 101: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 102: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 103: escrowdb.v1.CreateTransactionRequest.MetadataEntry
-	nil,                                      // 104: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 105: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 106: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 107: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 108: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 109: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 110: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 111: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 112: escrowdb.v1.CloseAccountRequest.MetadataEntry
-	nil,                                      // 113: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 114: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 115: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 116: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 117: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 118: escrowdb.v1.PayerAmounts.ByPayerEntry
-	nil,                                      // 119: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 120: escrowdb.v1.NodeStatus.CountersEntry
-	nil,                                      // 121: escrowdb.v1.NodeStatus.RegionStatesEntry
-	(*durationpb.Duration)(nil),              // 122: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 123: google.protobuf.Timestamp
+	(*ClosedAccountQuery)(nil),               // 74: escrowdb.v1.ClosedAccountQuery
+	(*ClosedAccountPage)(nil),                // 75: escrowdb.v1.ClosedAccountPage
+	(*AccountEvent)(nil),                     // 76: escrowdb.v1.AccountEvent
+	(*PayerAmounts)(nil),                     // 77: escrowdb.v1.PayerAmounts
+	(*ReplayedRegions)(nil),                  // 78: escrowdb.v1.ReplayedRegions
+	(*HoldSettlement)(nil),                   // 79: escrowdb.v1.HoldSettlement
+	(*AdjustedHold)(nil),                     // 80: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 81: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 82: escrowdb.v1.ReplayResult
+	(*UnpaidAdvanceList)(nil),                // 83: escrowdb.v1.UnpaidAdvanceList
+	(*UnpaidAdvance)(nil),                    // 84: escrowdb.v1.UnpaidAdvance
+	(*PeriodDigestList)(nil),                 // 85: escrowdb.v1.PeriodDigestList
+	(*PeriodDigest)(nil),                     // 86: escrowdb.v1.PeriodDigest
+	(*ReplayWritesResponse)(nil),             // 87: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 88: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 89: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 90: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 91: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 92: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 93: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 94: escrowdb.v1.OperationBatch
+	(*ErrorDetails)(nil),                     // 95: escrowdb.v1.ErrorDetails
+	(*OperationError)(nil),                   // 96: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 97: escrowdb.v1.Result
+	(*Timing)(nil),                           // 98: escrowdb.v1.Timing
+	(*ResultBatch)(nil),                      // 99: escrowdb.v1.ResultBatch
+	nil,                                      // 100: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 101: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 102: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 103: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 104: escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	nil,                                      // 105: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 106: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 107: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 108: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 109: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 110: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 111: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 112: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 113: escrowdb.v1.CloseAccountRequest.MetadataEntry
+	nil,                                      // 114: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 115: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 116: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 117: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 118: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 119: escrowdb.v1.PayerAmounts.ByPayerEntry
+	nil,                                      // 120: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 121: escrowdb.v1.NodeStatus.CountersEntry
+	nil,                                      // 122: escrowdb.v1.NodeStatus.RegionStatesEntry
+	(*durationpb.Duration)(nil),              // 123: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 124: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	99,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	100, // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
 	3,   // 1: escrowdb.v1.CreateAccountRequest.durability:type_name -> escrowdb.v1.Durability
-	100, // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	101, // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
 	3,   // 3: escrowdb.v1.DepositRequest.durability:type_name -> escrowdb.v1.Durability
-	101, // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	102, // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	3,   // 5: escrowdb.v1.WithdrawRequest.durability:type_name -> escrowdb.v1.Durability
 	11,  // 6: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	102, // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	103, // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
 	3,   // 8: escrowdb.v1.TransferRequest.durability:type_name -> escrowdb.v1.Durability
 	13,  // 9: escrowdb.v1.CreateTransactionRequest.legs:type_name -> escrowdb.v1.Leg
-	103, // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	104, // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
 	3,   // 11: escrowdb.v1.CreateTransactionRequest.durability:type_name -> escrowdb.v1.Durability
 	15,  // 12: escrowdb.v1.Transaction.legs:type_name -> escrowdb.v1.LegOutcome
-	122, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	104, // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	123, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	105, // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
 	3,   // 15: escrowdb.v1.CreateHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	122, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	105, // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	123, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	106, // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
 	3,   // 18: escrowdb.v1.AdjustHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	106, // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	107, // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
 	11,  // 20: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
 	3,   // 21: escrowdb.v1.CaptureHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	107, // 22: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	108, // 22: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
 	3,   // 23: escrowdb.v1.VoidHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	108, // 24: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	109, // 24: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
 	3,   // 25: escrowdb.v1.RefundRequest.durability:type_name -> escrowdb.v1.Durability
-	109, // 26: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	110, // 26: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
 	3,   // 27: escrowdb.v1.FreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	110, // 28: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	111, // 28: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
 	3,   // 29: escrowdb.v1.UnfreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	111, // 30: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	112, // 30: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
 	3,   // 31: escrowdb.v1.SetRightsRegionsRequest.durability:type_name -> escrowdb.v1.Durability
-	112, // 32: escrowdb.v1.CloseAccountRequest.metadata:type_name -> escrowdb.v1.CloseAccountRequest.MetadataEntry
+	113, // 32: escrowdb.v1.CloseAccountRequest.metadata:type_name -> escrowdb.v1.CloseAccountRequest.MetadataEntry
 	3,   // 33: escrowdb.v1.CloseAccountRequest.durability:type_name -> escrowdb.v1.Durability
 	0,   // 34: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,   // 35: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
 	26,  // 36: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
 	16,  // 37: escrowdb.v1.WriteResponse.transaction:type_name -> escrowdb.v1.Transaction
 	4,   // 38: escrowdb.v1.GetAccountRequest.consistency:type_name -> escrowdb.v1.Consistency
-	113, // 39: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	114, // 40: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	114, // 39: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	115, // 40: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
 	31,  // 41: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
 	55,  // 42: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
 	30,  // 43: escrowdb.v1.Account.closure:type_name -> escrowdb.v1.Closure
-	123, // 44: escrowdb.v1.Closure.time:type_name -> google.protobuf.Timestamp
+	124, // 44: escrowdb.v1.Closure.time:type_name -> google.protobuf.Timestamp
 	26,  // 45: escrowdb.v1.Closure.regions:type_name -> escrowdb.v1.RegionProgress
-	123, // 46: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	124, // 46: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
 	29,  // 47: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,   // 48: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,   // 49: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,   // 50: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	11,  // 51: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	123, // 52: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	115, // 53: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	123, // 54: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	124, // 52: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	116, // 53: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	124, // 54: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
 	16,  // 55: escrowdb.v1.Payment.transaction:type_name -> escrowdb.v1.Transaction
 	35,  // 56: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
 	41,  // 57: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
 	5,   // 58: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	123, // 59: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	123, // 60: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	116, // 61: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	123, // 62: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	123, // 63: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	123, // 64: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	123, // 65: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	124, // 59: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	124, // 60: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	117, // 61: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	124, // 62: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	124, // 63: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	124, // 64: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	124, // 65: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
 	53,  // 66: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	123, // 67: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	123, // 68: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	123, // 69: escrowdb.v1.ListAccountsRequest.time:type_name -> google.protobuf.Timestamp
+	124, // 67: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	124, // 68: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	124, // 69: escrowdb.v1.ListAccountsRequest.time:type_name -> google.protobuf.Timestamp
 	47,  // 70: escrowdb.v1.ListAccountsResponse.accounts:type_name -> escrowdb.v1.AccountBalance
-	123, // 71: escrowdb.v1.ListAccountsResponse.time:type_name -> google.protobuf.Timestamp
-	123, // 72: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	124, // 71: escrowdb.v1.ListAccountsResponse.time:type_name -> google.protobuf.Timestamp
+	124, // 72: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
 	35,  // 73: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	123, // 74: escrowdb.v1.ListChangesResponse.final_time:type_name -> google.protobuf.Timestamp
-	123, // 75: escrowdb.v1.FeedRewind.time:type_name -> google.protobuf.Timestamp
-	123, // 76: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	124, // 74: escrowdb.v1.ListChangesResponse.final_time:type_name -> google.protobuf.Timestamp
+	124, // 75: escrowdb.v1.FeedRewind.time:type_name -> google.protobuf.Timestamp
+	124, // 76: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,   // 77: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	11,  // 78: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	117, // 79: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	118, // 79: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
 	53,  // 80: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	123, // 81: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	124, // 81: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
 	57,  // 82: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	123, // 83: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	124, // 83: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
 	64,  // 84: escrowdb.v1.ReplicaStatus.retirement:type_name -> escrowdb.v1.RetirementStatus
-	123, // 85: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	124, // 85: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
 	70,  // 86: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	92,  // 87: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	93,  // 87: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
 	27,  // 88: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	79,  // 89: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	78,  // 90: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	77,  // 91: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	76,  // 92: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
+	80,  // 89: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	79,  // 90: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	78,  // 91: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	77,  // 92: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
 	73,  // 93: escrowdb.v1.AnsweredWrite.share_forwarding:type_name -> escrowdb.v1.ShareForwarding
-	74,  // 94: escrowdb.v1.ShareForwarding.late_restriction:type_name -> escrowdb.v1.LateRestriction
-	74,  // 95: escrowdb.v1.LateRestrictionList.restrictions:type_name -> escrowdb.v1.LateRestriction
-	118, // 96: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
-	5,   // 97: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	122, // 98: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
-	72,  // 99: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	6,   // 100: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	27,  // 101: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
-	84,  // 102: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	82,  // 103: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	75,  // 104: escrowdb.v1.ReplayResult.late_restrictions:type_name -> escrowdb.v1.LateRestrictionList
-	83,  // 105: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
-	85,  // 106: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
-	81,  // 107: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	119, // 108: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	63,  // 109: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	65,  // 110: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	120, // 111: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	89,  // 112: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	62,  // 113: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	90,  // 114: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	121, // 115: escrowdb.v1.NodeStatus.region_states:type_name -> escrowdb.v1.NodeStatus.RegionStatesEntry
-	8,   // 116: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	9,   // 117: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	10,  // 118: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	12,  // 119: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	28,  // 120: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	34,  // 121: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	17,  // 122: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	19,  // 123: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	20,  // 124: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	21,  // 125: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	22,  // 126: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	23,  // 127: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	18,  // 128: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	24,  // 129: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	14,  // 130: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
-	25,  // 131: escrowdb.v1.Operation.close_account:type_name -> escrowdb.v1.CloseAccountRequest
-	92,  // 132: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	7,   // 133: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
-	51,  // 134: escrowdb.v1.ErrorDetails.rewind:type_name -> escrowdb.v1.FeedRewind
-	94,  // 135: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
-	27,  // 136: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	29,  // 137: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	35,  // 138: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	95,  // 139: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	97,  // 140: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
-	96,  // 141: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	8,   // 142: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	28,  // 143: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	32,  // 144: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	9,   // 145: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	10,  // 146: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	12,  // 147: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	14,  // 148: escrowdb.v1.Ledger.CreateTransaction:input_type -> escrowdb.v1.CreateTransactionRequest
-	17,  // 149: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	18,  // 150: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	19,  // 151: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	20,  // 152: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	40,  // 153: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	38,  // 154: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	21,  // 155: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	22,  // 156: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	23,  // 157: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	25,  // 158: escrowdb.v1.Ledger.CloseAccount:input_type -> escrowdb.v1.CloseAccountRequest
-	42,  // 159: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	44,  // 160: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	46,  // 161: escrowdb.v1.Ledger.ListAccounts:input_type -> escrowdb.v1.ListAccountsRequest
-	49,  // 162: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	34,  // 163: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	36,  // 164: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	52,  // 165: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	24,  // 166: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	55,  // 167: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	56,  // 168: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	59,  // 169: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	60,  // 170: escrowdb.v1.Ledger.GetGatewayRoutes:input_type -> escrowdb.v1.GetGatewayRoutesRequest
-	66,  // 171: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	67,  // 172: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	69,  // 173: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	80,  // 174: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	87,  // 175: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	93,  // 176: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	27,  // 177: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	29,  // 178: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	33,  // 179: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	27,  // 180: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	27,  // 181: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	27,  // 182: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	27,  // 183: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
-	27,  // 184: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	27,  // 185: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	27,  // 186: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	27,  // 187: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	41,  // 188: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	39,  // 189: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	27,  // 190: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	27,  // 191: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	27,  // 192: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	27,  // 193: escrowdb.v1.Ledger.CloseAccount:output_type -> escrowdb.v1.WriteResponse
-	43,  // 194: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	45,  // 195: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	48,  // 196: escrowdb.v1.Ledger.ListAccounts:output_type -> escrowdb.v1.ListAccountsResponse
-	50,  // 197: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	35,  // 198: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	37,  // 199: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	54,  // 200: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	27,  // 201: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	55,  // 202: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	58,  // 203: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	91,  // 204: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	61,  // 205: escrowdb.v1.Ledger.GetGatewayRoutes:output_type -> escrowdb.v1.GatewayRoutes
-	67,  // 206: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	68,  // 207: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	71,  // 208: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	86,  // 209: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	88,  // 210: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	98,  // 211: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	177, // [177:212] is the sub-list for method output_type
-	142, // [142:177] is the sub-list for method input_type
-	142, // [142:142] is the sub-list for extension type_name
-	142, // [142:142] is the sub-list for extension extendee
-	0,   // [0:142] is the sub-list for field type_name
+	74,  // 94: escrowdb.v1.AnsweredWrite.closed_account_query:type_name -> escrowdb.v1.ClosedAccountQuery
+	76,  // 95: escrowdb.v1.ClosedAccountPage.closures:type_name -> escrowdb.v1.AccountEvent
+	76,  // 96: escrowdb.v1.ClosedAccountPage.freezes:type_name -> escrowdb.v1.AccountEvent
+	76,  // 97: escrowdb.v1.ClosedAccountPage.unfreezes:type_name -> escrowdb.v1.AccountEvent
+	76,  // 98: escrowdb.v1.ClosedAccountPage.credits:type_name -> escrowdb.v1.AccountEvent
+	76,  // 99: escrowdb.v1.ClosedAccountPage.forwardings:type_name -> escrowdb.v1.AccountEvent
+	119, // 100: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
+	5,   // 101: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
+	123, // 102: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	72,  // 103: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	6,   // 104: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	27,  // 105: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
+	85,  // 106: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	83,  // 107: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	75,  // 108: escrowdb.v1.ReplayResult.closed_account_page:type_name -> escrowdb.v1.ClosedAccountPage
+	84,  // 109: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
+	86,  // 110: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
+	82,  // 111: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	120, // 112: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	63,  // 113: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	65,  // 114: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	121, // 115: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	90,  // 116: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	62,  // 117: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	91,  // 118: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	122, // 119: escrowdb.v1.NodeStatus.region_states:type_name -> escrowdb.v1.NodeStatus.RegionStatesEntry
+	8,   // 120: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	9,   // 121: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	10,  // 122: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	12,  // 123: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	28,  // 124: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	34,  // 125: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	17,  // 126: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	19,  // 127: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	20,  // 128: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	21,  // 129: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	22,  // 130: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	23,  // 131: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	18,  // 132: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	24,  // 133: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	14,  // 134: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
+	25,  // 135: escrowdb.v1.Operation.close_account:type_name -> escrowdb.v1.CloseAccountRequest
+	93,  // 136: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	7,   // 137: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
+	51,  // 138: escrowdb.v1.ErrorDetails.rewind:type_name -> escrowdb.v1.FeedRewind
+	95,  // 139: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
+	27,  // 140: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	29,  // 141: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	35,  // 142: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	96,  // 143: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	98,  // 144: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
+	97,  // 145: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	8,   // 146: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	28,  // 147: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	32,  // 148: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	9,   // 149: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	10,  // 150: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	12,  // 151: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	14,  // 152: escrowdb.v1.Ledger.CreateTransaction:input_type -> escrowdb.v1.CreateTransactionRequest
+	17,  // 153: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	18,  // 154: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	19,  // 155: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	20,  // 156: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	40,  // 157: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	38,  // 158: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	21,  // 159: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	22,  // 160: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	23,  // 161: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	25,  // 162: escrowdb.v1.Ledger.CloseAccount:input_type -> escrowdb.v1.CloseAccountRequest
+	42,  // 163: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	44,  // 164: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	46,  // 165: escrowdb.v1.Ledger.ListAccounts:input_type -> escrowdb.v1.ListAccountsRequest
+	49,  // 166: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	34,  // 167: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	36,  // 168: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	52,  // 169: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	24,  // 170: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	55,  // 171: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	56,  // 172: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	59,  // 173: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	60,  // 174: escrowdb.v1.Ledger.GetGatewayRoutes:input_type -> escrowdb.v1.GetGatewayRoutesRequest
+	66,  // 175: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	67,  // 176: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	69,  // 177: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	81,  // 178: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	88,  // 179: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	94,  // 180: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	27,  // 181: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	29,  // 182: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	33,  // 183: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	27,  // 184: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	27,  // 185: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	27,  // 186: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	27,  // 187: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
+	27,  // 188: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 189: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 190: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 191: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	41,  // 192: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	39,  // 193: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	27,  // 194: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	27,  // 195: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	27,  // 196: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	27,  // 197: escrowdb.v1.Ledger.CloseAccount:output_type -> escrowdb.v1.WriteResponse
+	43,  // 198: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	45,  // 199: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	48,  // 200: escrowdb.v1.Ledger.ListAccounts:output_type -> escrowdb.v1.ListAccountsResponse
+	50,  // 201: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	35,  // 202: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	37,  // 203: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	54,  // 204: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	27,  // 205: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	55,  // 206: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	58,  // 207: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	92,  // 208: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	61,  // 209: escrowdb.v1.Ledger.GetGatewayRoutes:output_type -> escrowdb.v1.GatewayRoutes
+	67,  // 210: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	68,  // 211: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	71,  // 212: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	87,  // 213: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	89,  // 214: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	99,  // 215: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	181, // [181:216] is the sub-list for method output_type
+	146, // [146:181] is the sub-list for method input_type
+	146, // [146:146] is the sub-list for extension type_name
+	146, // [146:146] is the sub-list for extension extendee
+	0,   // [0:146] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -9921,10 +10104,9 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[65].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[73].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[79].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[84].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[74].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[80].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[85].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -9942,9 +10124,9 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_CreateTransaction)(nil),
 		(*Operation_CloseAccount)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[86].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[87].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[88].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[88].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[89].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -9956,7 +10138,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   114,
+			NumMessages:   115,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

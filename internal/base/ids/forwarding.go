@@ -9,12 +9,23 @@ import (
 // client can use it for a write. The value is stored.
 const ForwardingPrefix = "forward~"
 
-// IsForwardingName reports whether name is that of such a transfer.
-func IsForwardingName(name string) bool {
+// FormatForwardingName returns the name of such a transfer.
+func FormatForwardingName(timestamp uint64) string {
+	return ForwardingPrefix + strconv.FormatUint(timestamp, 10)
+}
+
+// ParseForwardingName is the inverse of FormatForwardingName.
+func ParseForwardingName(name string) (timestamp uint64, isValid bool) {
 	digits, hasPrefix := strings.CutPrefix(name, ForwardingPrefix)
 	if !hasPrefix {
-		return false
+		return 0, false
 	}
-	_, err := strconv.ParseUint(digits, 10, 64)
-	return err == nil && len(name) <= MaxNameLength
+	timestamp, err := strconv.ParseUint(digits, 10, 64)
+	return timestamp, err == nil && len(name) <= MaxNameLength
+}
+
+// IsForwardingName reports whether name is that of such a transfer.
+func IsForwardingName(name string) bool {
+	_, isValid := ParseForwardingName(name)
+	return isValid
 }

@@ -33,7 +33,7 @@ type Forwarding struct {
 	SuccessorShard   int
 	SuccessorKey     postings.AccountKey
 	Annotation       []byte
-	// IgnoresRestrictions is set by a replay, which repeats a transfer from before a freeze or a later closure. It leaves KeptAmount.
+	// IgnoresRestrictions is set in the entries of a replay at version.V6, for a transfer from before a freeze or a later closure. It leaves KeptAmount.
 	IgnoresRestrictions bool
 	KeptAmount          int64
 }

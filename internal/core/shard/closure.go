@@ -32,25 +32,19 @@ func (l *Leader) resolveSuccessor(operation *call.Operation) {
 	})
 }
 
-// replyWithLateRestrictions waits for the other regions, since a restored one gets their latest postings only after its start.
-func (l *Leader) replyWithLateRestrictions(operation *call.Operation, response *wire.Response) {
-	if accountID := operation.Replay.ShareForwarding.OnlyAccountId; accountID != "" || !l.ledger.Accounts.HasClosures() {
-		response.LateRestrictions = l.shareForwarder.ListSuccessors(accountID)
-		l.reply(operation, response)
+// serveClosedAccountQuery requires a confirmed leadership. The list of the accounts, which a replay reads first, waits for the credits of the other
+// shards, and for the other regions, since a restored one gets their latest postings only after its start.
+func (l *Leader) serveClosedAccountQuery(operation *call.Operation) {
+	if !operation.Replay.ClosedAccountQuery.ListsAccounts {
+		l.reader.ReplyWithAccountHistory(operation)
 		return
 	}
-	l.barrier.AwaitReachablePeers(operation, func() {
-		response.LateRestrictions = l.shareForwarder.ListLateRestrictions()
-		l.reply(operation, response)
-	})
-}
-
-// replyAfterForwarding answers a replay's request to forward the shares. Its round brings the credits of the previous one.
-func (l *Leader) replyAfterForwarding(operation *call.Operation, response *wire.Response) {
-	l.creditBarrier.AwaitRound(operation.Deadline, func() {
-		l.shareForwarder.StartReplayPass(operation.Replay.ShareForwarding, operation.Deadline, func(forwardedCount int) {
-			response.ForwardedCount = new(uint32(forwardedCount))
-			l.reply(operation, response)
-		})
-	})
+	listAccounts := func() {
+		l.creditBarrier.AwaitRound(operation.Deadline, func() { l.reader.ReplyWithClosedAccounts(operation) })
+	}
+	if l.ledger.Accounts.HasClosures() {
+		l.barrier.AwaitReachablePeers(operation, listAccounts)
+	} else {
+		listAccounts()
+	}
 }

@@ -23,6 +23,14 @@ func (l *Leader) serveReplay(operation *call.Operation) {
 		l.replayMatch(operation)
 		return
 	}
+	if replay.ShareForwarding != nil {
+		l.reply.SendFailure(operation, wire.Code_INVALID, "%s", wire.ShareForwardingRejection)
+		return
+	}
+	if replay.ClosedAccountQuery != nil {
+		l.group.Read(func() { l.serveClosedAccountQuery(operation) })
+		return
+	}
 	if replay.IsUnanswered {
 		l.group.Read(func() { l.lookUpUnanswered(operation) })
 		return
@@ -103,14 +111,6 @@ func (l *Leader) lookUpUnanswered(operation *call.Operation) {
 	}
 	if response.ReplayOutcome = pb.ReplayOutcome_unanswered; operation.Replay.ListsPeriodDigests {
 		response.PeriodDigests = l.ledger.Restores.ListPeriodDigests()
-	}
-	if operation.Replay.ShareForwarding.GetListsLateRestrictions() {
-		l.creditBarrier.AwaitRound(operation.Deadline, func() { l.replyWithLateRestrictions(operation, response) })
-		return
-	}
-	if operation.Replay.ShareForwarding != nil {
-		l.replyAfterForwarding(operation, response)
-		return
 	}
 	if replayed := operation.Replay.ReplayedRegions; replayed != nil {
 		l.creditBarrier.AwaitRound(operation.Deadline, func() { l.replyWithAdvances(operation, response, replayed.Names) })

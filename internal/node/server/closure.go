@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
@@ -11,9 +13,6 @@ import (
 
 // closureScope has both, since a closure moves all of an account's money, and stops its debits for good.
 const closureScope = config.ScopePayments | config.ScopeFreezes
-
-// MaxExceptAccountIDs limits ShareForwarding.except_account_ids.
-const MaxExceptAccountIDs = 10_000
 
 func (s *service) CloseAccount(ctx context.Context, message *pb.CloseAccountRequest) (*pb.WriteResponse, error) {
 	return executeUnary(ctx, s, closureScope, message, s.converter.ConvertCloseAccount, s.converter.RenderWrite)
@@ -30,6 +29,23 @@ func (c *Converter) ConvertCloseAccount(source *pb.CloseAccountRequest, target *
 		return newFieldError("successor", source.GetSuccessor(), "expected another account than the one to close")
 	}
 	return c.validateID("successor", source.GetSuccessor())
+}
+
+// convertReplayedRequest is ConvertOperation for the request of source, whose ID is that of a forwarding transfer if it has is_forwarding.
+func (c *Converter) convertReplayedRequest(source *pb.AnsweredWrite, target *wire.Request) error {
+	if !source.GetIsForwarding() {
+		return c.ConvertOperation(source.GetDecidedRequest(), target)
+	}
+	transfer := proto.CloneOf(source.GetRequest().GetTransfer())
+	forwardingID := transfer.GetId()
+	region, name := ids.Split(forwardingID)
+	if !ids.IsForwardingName(name) || transfer.GetMatchAnyRegion() || source.GetAnswer().GetStatus() != pb.Status_confirmed {
+		return newFieldError("is_forwarding", true, "expected a confirmed transfer with the id REGION.%sTIMESTAMP, and without match_any_region", ids.ForwardingPrefix)
+	}
+	transfer.Id = region + ".forwarding"
+	err := c.ConvertTransfer(transfer, target)
+	target.PaymentId = forwardingID
+	return err
 }
 
 // validateLookupID is validateID for the payment_id of a read, which may name a forwarding transfer.

@@ -136,7 +136,7 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 	if source.GetRestoresMatch() {
 		return c.convertMatchReplay(source, target)
 	}
-	if err := c.ConvertOperation(source.GetDecidedRequest(), target); err != nil {
+	if err := c.convertReplayedRequest(source, target); err != nil {
 		return err
 	}
 	if target.Terms != nil {
@@ -157,15 +157,13 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		return newFieldError("replayed_regions.names", regionNames, "expected names of the cluster's regions")
 	case len(source.GetReplayedRegions().GetAccountIds()) > MaxReplayWrites:
 		return newFieldError("replayed_regions.account_ids length", len(source.ReplayedRegions.AccountIds), "expected at most %d", MaxReplayWrites)
-	case len(source.GetShareForwarding().GetExceptAccountIds()) > MaxExceptAccountIDs:
-		return newFieldError("share_forwarding.except_account_ids length", len(source.ShareForwarding.ExceptAccountIds), "expected at most %d", MaxExceptAccountIDs)
-	case source.GetShareForwarding().GetLateRestriction().GetKeptAmount() < 0:
-		return newFieldError("share_forwarding.late_restriction.kept_amount", source.ShareForwarding.LateRestriction.KeptAmount, "expected at least 0")
+	case source.GetShareForwarding() != nil:
+		return status.Error(codes.InvalidArgument, wire.ShareForwardingRejection)
 	case source.GetReturningAmount() < 0 || (source.GetReturningAmount() > 0 && source.HoldRemaining != nil):
 		return newFieldError("returning_amount", source.GetReturningAmount(), "expected at least 0, and only without hold_remaining")
 	case answer == nil && source.HoldRemaining == nil && adjusted == nil && settlement == nil:
 		target.Replay = &wire.Replay{IsUnanswered: true, ListsPeriodDigests: source.GetListsPeriodDigests(), ReplayedRegions: source.GetReplayedRegions()}
-		target.Replay.ShareForwarding = source.GetShareForwarding()
+		target.Replay.ClosedAccountQuery = source.GetClosedAccountQuery()
 		return nil
 	case answer.GetId() == "" && target.Terms.GetMatchAnyRegion():
 		return newFieldError("answer.id", "", "expected the ID in the answer, whose prefix match_any_region may have changed")
@@ -267,15 +265,13 @@ func RenderReplay(response *wire.Response) *pb.ReplayResult {
 		}
 		return &pb.ReplayResult{
 			Outcome: response.ReplayOutcome, Answer: answer, PeriodDigests: response.PeriodDigests, IsHoldReleased: response.IsHoldReleased,
-			UnpaidAdvances: response.UnpaidAdvances, AccountKey: response.AccountKey, ForwardedCount: response.ForwardedCount,
-			LateRestrictions: response.LateRestrictions,
+			UnpaidAdvances: response.UnpaidAdvances, AccountKey: response.AccountKey,
 		}
 	case response.ReplayOutcome != pb.ReplayOutcome_outcome_unspecified:
 		return &pb.ReplayResult{
 			Outcome: response.ReplayOutcome, Message: response.Message, PeriodDigests: response.PeriodDigests, SurvivingTimestamp: response.SurvivingTimestamp,
 			PaymentChecksum: response.PaymentChecksum, AccountKey: response.AccountKey, UnpaidAdvances: response.UnpaidAdvances,
-			ForwardedCount:   response.ForwardedCount,
-			LateRestrictions: response.LateRestrictions,
+			ClosedAccountPage: response.ClosedAccountPage,
 		}
 	case response.Code == wire.Code_OK:
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_skipped}

@@ -1,143 +1,91 @@
 package replay
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/node/server"
-	"woodhaven.example/escrowdb/internal/wire"
 )
+
+// No client has a record of a forwarding transfer, and a closed region makes none. So the replay applies all writes first, with advances
+// for the money that a forwardingPlan will bring, and then forwards once. The plan disregards the transfers of earlier runs, and the replay
+// posts only the difference, in either direction. So a run with a fuller record ends as if it had been the first.
 
 func (p Problem) isUnfunded() bool { return p.Outcome == pb.ReplayOutcome_unfunded.String() }
 
-// findForwardingEnds takes answered writes in the order of their timestamps. It returns the freezes and closures that follow a closure of
-// their account in their region. That region had forwarded its share until then, and cannot repeat that afterwards.
-func findForwardingEnds(writes []*Write) map[*Write]bool {
-	type shareKey struct {
-		account string
-		region  int
+// forwardShares makes the missing transfers of the closed accounts, and sets r.inferredForwardings. The plan also covers the holds that
+// problems could not reserve again, which get no advance. It returns a problem for each transfer that has failed.
+func (r *replayer) forwardShares(problems []Problem) (hasForwarded bool, failures []Problem, _ error) {
+	reservations := map[string][]accountCredit{}
+	for _, problem := range problems {
+		if amount := problem.message.GetHoldRemaining(); problem.isUnfunded() && amount > 0 {
+			reservations[problem.Account] = append(reservations[problem.Account], accountCredit{region: problem.region, amount: -amount})
+		}
 	}
-	firstClosureIDs, ends := map[shareKey]string{}, map[*Write]bool{}
+	snapshot, err := r.fetchClosureSnapshot(nil)
+	if err != nil {
+		return false, nil, err
+	}
+	plan := planForwarding(snapshot, reservations)
+	r.inferredForwardings = plan.listInferredForwardings()
+	writes, err := r.createForwardingWrites(snapshot, plan.listMissingTransfers())
+	if err != nil {
+		return false, nil, err
+	}
+	results, err := r.sendOnce(writes, false)
 	for _, write := range writes {
-		if write.message.Answer.Status != pb.Status_confirmed || write.operation != wire.Operation_CLOSE && write.operation != wire.Operation_FREEZE {
-			continue
-		}
-		key := shareKey{write.Account, write.region}
-		if firstID := firstClosureIDs[key]; firstID != "" && firstID != write.ID {
-			ends[write] = true
-		} else if write.operation == wire.Operation_CLOSE {
-			firstClosureIDs[key] = write.ID
+		if result := results[write]; write.countIfInEffect(result.GetOutcome(), map[string]int{}) {
+			hasForwarded = true
+		} else {
+			failures = append(failures, Problem{write, result.GetOutcome().String(), result.GetMessage()})
 		}
 	}
-	return ends
+	return hasForwarded, failures, err
 }
 
-// mayNeedShare reports whether a debit or a hold of an account may still need its share, which must then not be forwarded. The result stays true,
-// since the share then has the money of several successors, which only forwardDeficits divides.
-func (r *replayer) mayNeedShare(accountID string) bool {
-	r.keepsShare[accountID] = r.keepsShare[accountID] || len(r.holds[accountID]) > 0
-	return r.keepsShare[accountID]
-}
-
-// sendWithForwarding is sendWithExpiries, but forwards the share of an account before each write of r.endsForwarding, and at each of
-// r.lateRestrictions.
-func (r *replayer) sendWithForwarding(writes []*Write) (results []*pb.ReplayResult, _ error) {
-	for len(results) < len(writes) {
-		first, end := writes[len(results)], len(results)+1
-		if _, err := r.forwardBefore(first.region, first.timestamp); err != nil {
-			return nil, err
-		}
-		if r.endsForwarding[first] && r.cluster.IsClosed(first.region) && !r.mayNeedShare(first.Account) {
-			message := &pb.AnsweredWrite{ShareForwarding: &pb.ShareForwarding{OnlyAccountId: first.Account}}
-			if _, err := r.callShard(first.region, ids.GetShard(first.Account, r.cluster.ShardCount), message); err != nil {
+// createForwardingWrites divides each of transfers among the regions that have the payer's money.
+//
+// The number in each ID follows the restore's timestamp and the payer's earlier transfers. So a repeated request has no effect, a later run
+// recognizes the transfer, and the shard's clock, which names the transfers after the opening, has passed it.
+func (r *replayer) createForwardingWrites(snapshot *closureSnapshot, transfers []plannedTransfer) (writes []*Write, _ error) {
+	lastNumbers := map[shareKey]uint64{}
+	for _, transfer := range snapshot.transfers {
+		key := shareKey{transfer.payerID, transfer.region}
+		lastNumbers[key] = max(lastNumbers[key], transfer.number)
+	}
+	for _, transfer := range transfers {
+		payer, payee := snapshot.accounts[transfer.payerID], snapshot.accounts[transfer.payeeID]
+		for index, history := range snapshot.histories {
+			amount, key := transfer.amount, shareKey{payer.id, history.region}
+			if index < len(snapshot.histories)-1 {
+				amount = min(amount, payer.funds[history.region])
+			}
+			if amount <= 0 {
+				continue
+			}
+			transfer.amount, lastNumbers[key] = transfer.amount-amount, max(lastNumbers[key], history.getRestoreTimestamp())+1
+			payer.funds[history.region], payee.funds[history.region] = addAmounts(payer.funds[history.region], -amount), addAmounts(payee.funds[history.region], amount)
+			write, err := newWrite(r.cluster, &pb.AnsweredWrite{
+				Request: &pb.Operation{Request: &pb.Operation_Transfer{Transfer: &pb.TransferRequest{
+					AccountId: payer.id, Id: history.name + "." + ids.FormatForwardingName(lastNumbers[key]), To: payee.id, Amount: amount, Reference: transfer.closure.id,
+				}}},
+				Answer: &pb.WriteResponse{Status: pb.Status_confirmed, Timestamp: lastNumbers[key]}, IsForwarding: new(true),
+			})
+			if err != nil {
 				return nil, err
 			}
-		}
-		for end < len(writes) && !r.endsForwarding[writes[end]] && !r.followsLateRestriction(first.region, writes[end].timestamp) {
-			end++
-		}
-		sent, err := r.sendWithExpiries(writes[len(results):end])
-		if err != nil {
-			return nil, err
-		}
-		for _, result := range sent {
-			for _, part := range listParts(writes[len(results)]) {
-				if result.GetOutcome() == pb.ReplayOutcome_unfunded {
-					r.keepsShare[part.Account] = true
-				}
-			}
-			results = append(results, result)
+			writes = append(writes, write)
 		}
 	}
-	return results, nil
-}
-
-// forwardShares makes the closed regions forward their shares of the closed accounts if a write or an advance lacks money, which a lost
-// forwarding transfer may have brought. No record has those transfers. An account with an unfunded write of its own keeps its shares, since
-// its debits in a region precede its forwarding there.
-func (r *replayer) forwardShares(problems []Problem) (hasForwarded bool, err error) {
-	// The missing money may be in the lost writes of a fenced region.
-	if !slices.ContainsFunc(r.regions, r.cluster.IsClosed) || r.cluster.HasFencedRegion() {
-		return false, nil
+	slices.SortStableFunc(writes, func(a, b *Write) int { return cmp.Compare(a.region, b.region) })
+	// Concurrent closures can put a transfer before those that fund it.
+	laterCredits := map[string]int64{}
+	for _, write := range slices.Backward(writes) {
+		write.setReturningAmount(laterCredits[write.Account])
+		laterCredits[write.payees[0].To] = addAmounts(laterCredits[write.payees[0].To], write.payees[0].Amount)
 	}
-	if !slices.ContainsFunc(problems, Problem.isUnfunded) {
-		if advances, err := r.listUnpaidAdvances(); len(advances) == 0 {
-			return false, err
-		}
-	}
-	isUnfunded := map[string]bool{}
-	for _, problem := range problems {
-		for _, part := range listParts(problem.Write) {
-			if problem.isUnfunded() {
-				isUnfunded[part.Account] = true
-			}
-		}
-	}
-	isExcepted, restrictions := maps.Clone(isUnfunded), map[int]map[string]*pb.LateRestriction{}
-	for _, region := range r.regions {
-		if restrictions[region], err = r.listLateRestrictions(region); err != nil {
-			return false, err
-		}
-		for accountID := range restrictions[region] {
-			isExcepted[accountID] = true
-		}
-	}
-	// An account with a late restriction comes last, since its money may belong to an earlier successor.
-	if hasForwarded, err = r.forwardAllExcept(isExcepted); hasForwarded || err != nil || len(isExcepted) == len(isUnfunded) {
-		return hasForwarded, err
-	}
-	if hasForwarded, err = r.forwardDeficits(problems, isUnfunded, restrictions); hasForwarded || err != nil {
-		return hasForwarded, err
-	}
-	return r.forwardAllExcept(isUnfunded)
-}
-
-// forwardAllExcept forwards the other closed accounts under their present freezes and closures.
-func (r *replayer) forwardAllExcept(isExcepted map[string]bool) (hasForwarded bool, _ error) {
-	exceptIDs := make([][]string, r.cluster.ShardCount)
-	for _, accountID := range slices.Sorted(maps.Keys(isExcepted)) {
-		shard := ids.GetShard(accountID, r.cluster.ShardCount)
-		exceptIDs[shard] = append(exceptIDs[shard], accountID)
-	}
-	// Each pass moves the money one step along a chain of successors.
-	for hasProgress := true; hasProgress; hasForwarded = hasForwarded || hasProgress {
-		hasProgress = false
-		for _, region := range r.regions {
-			for shard, accountIDs := range exceptIDs {
-				if !r.cluster.IsClosed(region) || len(accountIDs) > server.MaxExceptAccountIDs {
-					continue
-				}
-				result, err := r.callShard(region, shard, &pb.AnsweredWrite{ShareForwarding: &pb.ShareForwarding{ExceptAccountIds: accountIDs}})
-				if err != nil {
-					return false, err
-				}
-				hasProgress = hasProgress || result.GetForwardedCount() > 0
-			}
-		}
-	}
-	return hasForwarded, nil
+	return writes, nil
 }
 
 // resendUnfunded sends the unfunded writes of problems again, and returns the remaining problems.

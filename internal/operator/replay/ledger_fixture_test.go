@@ -115,6 +115,9 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 	if replay.ListsPeriodDigests {
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, PeriodDigests: f.GetReplica(ledgertest.US, request.Account).Restores.ListPeriodDigests()}
 	}
+	if replay.ClosedAccountQuery != nil {
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, ClosedAccountPage: new(pb.ClosedAccountPage)}
+	}
 	if replay.ReplayedRegions != nil {
 		advances := f.GetReplica(ledgertest.US, request.Account).ListUnpaidAdvances(0, replay.ReplayedRegions.AccountIds)
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, UnpaidAdvances: advances}

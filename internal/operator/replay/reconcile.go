@@ -36,6 +36,8 @@ type holdHistory struct {
 	deadlineWrite *Write
 	// adjusted is nil without a confirmed adjustment.
 	adjusted *pb.AdjustedHold
+	// isOverdue means that its hold_deadline precedes the restore, so that its reconciliation will expire it. Only indexAnswered sets it.
+	isOverdue bool
 }
 
 // listHoldHistories takes answered writes in the order of their timestamps. Its result is in the order of the deadlines.

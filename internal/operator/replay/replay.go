@@ -41,7 +41,7 @@ type Report struct {
 	Counts map[string]int `json:"counts"`
 	// Problems lists the writes that need the operator's attention, in the order of their lines, and then the unpaid advances.
 	Problems []Problem `json:"problems"`
-	// InferredForwardings are those of this run. They need the operator's attention, but do not prevent the opening.
+	// InferredForwardings include those of earlier runs. They need the operator's attention, but do not prevent the opening.
 	InferredForwardings []InferredForwarding `json:"inferred_forwardings,omitempty"`
 }
 
@@ -66,11 +66,10 @@ type replayer struct {
 	// answered has the writes with an answer, from the record or the ledger, in the order of their timestamps.
 	answered, unanswered []*Write
 	holds                unclosedHolds
-	// endsForwarding has the result of findForwardingEnds, and keepsShare the accounts that have had an unfunded write, or a true mayNeedShare.
-	endsForwarding map[*Write]bool
-	keepsShare     map[string]bool
-	// lateRestrictions has, by region and in the order of their timestamps, those that the replay has yet to pass.
-	lateRestrictions map[int][]*pb.LateRestriction
+	// otherRestrictions are the answered closures, freezes and unfreezes of the regions that are not replayed.
+	otherRestrictions []*Write
+	// hasClosures is set once a shard has reported a closed account.
+	hasClosures bool
 	// counts and inferredForwardings are those of the Report.
 	counts              map[string]int
 	inferredForwardings []InferredForwarding
@@ -96,7 +95,9 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 		case write.message == nil:
 			report.Problems = append(report.Problems, Problem{write, pb.ReplayOutcome_invalid.String(), write.attempt.defect})
 		case !slices.Contains(regions, write.region):
-			report.Counts[OtherRegion]++
+			if report.Counts[OtherRegion]++; write.message.GetAnswer().GetRegions() != nil {
+				r.otherRestrictions = append(r.otherRestrictions, write)
+			}
 		case write.message.Answer != nil:
 			r.answered = append(r.answered, write)
 		case !isListed[write.getKey()]:
@@ -105,16 +106,16 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 	}
 	problems, err := r.replayWrites()
 	if err != nil {
-		return nil, r.addInferredForwardings(err)
+		return nil, err
 	}
 	matchProblems, err := r.restoreMatches(writes)
 	if err != nil {
-		return nil, r.addInferredForwardings(err)
+		return nil, err
 	}
 	problems = append(problems, matchProblems...)
 	advances, err := r.listUnpaidAdvances()
 	if err != nil {
-		return nil, r.addInferredForwardings(err)
+		return nil, err
 	}
 	report.Problems, report.InferredForwardings = append(report.Problems, problems...), r.inferredForwardings
 	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Line, b.Line)) })
@@ -138,21 +139,43 @@ func (r *replayer) replayWrites() ([]Problem, error) {
 	}
 	slices.SortStableFunc(r.answered, compareTimestamps)
 	r.holds = listUnclosedHolds(listHoldHistories(r.answered))
-	r.endsForwarding, r.keepsShare = findForwardingEnds(r.answered), map[string]bool{}
-	writeProblems, err := r.sendAnswered()
-	var problems []Problem
-	for hasForwarded := true; hasForwarded && err == nil; {
+	problems, err := r.sendWrites(r.answered, r.counts)
+	if err == nil {
+		problems, err = r.completeWrites(problems)
+	}
+	return append(problems, listUnanswered(r.unanswered, survivors)...), err
+}
+
+// completeWrites takes the problems of the first pass. It funds those writes, reconciles the holds, and then forwards the closed accounts.
+// An expiry on a closed account can fund a debit of its successor, and a forwarding transfer a released hold, so it repeats while that helps.
+func (r *replayer) completeWrites(writeProblems []Problem) (problems []Problem, err error) {
+	var lastCounts, forwardedCounts [2]int
+	var failures []Problem
+	for {
 		if writeProblems, err = runSteps(writeProblems, r.recordSummarizedReplays, r.fundTemporaryDebits); err == nil {
 			problems, err = runSteps(slices.Clone(writeProblems), r.completePeriods, r.reconcileHolds, r.repeatUnfreezes, r.addMissingHolds)
 		}
-		if err == nil {
-			hasForwarded, err = r.forwardShares(problems)
+		counts := [2]int{countUnfunded(writeProblems), countUnfunded(problems)}
+		hasUnfunded := counts[1] > 0
+		if err != nil || hasUnfunded && counts == forwardedCounts {
+			return append(problems, failures...), err
 		}
-		if err == nil && hasForwarded {
-			writeProblems, err = r.resendUnfunded(writeProblems)
+		if !r.hasClosures || !hasUnfunded || counts == lastCounts {
+			var hasForwarded bool
+			if hasForwarded, failures, err = r.forwardShares(problems); err != nil || !hasForwarded || !hasUnfunded {
+				return append(problems, failures...), err
+			}
+			forwardedCounts = counts
+		}
+		lastCounts = counts
+		if writeProblems, err = r.resendUnfunded(writeProblems); err != nil {
+			return nil, err
 		}
 	}
-	return append(problems, listUnanswered(r.unanswered, survivors)...), err
+}
+
+func countUnfunded(problems []Problem) int {
+	return len(problems) - len(slices.DeleteFunc(slices.Clone(problems), Problem.isUnfunded))
 }
 
 func compareTimestamps(a, b *Write) int { return cmp.Compare(a.timestamp, b.timestamp) }
@@ -236,7 +259,7 @@ func (r *replayer) sendWrites(writes []*Write, counts map[string]int) (problems 
 		queues := splitByRegion(writes)
 		hasProgress, writes, undecided = false, nil, nil
 		for _, queue := range queues {
-			results, err := r.sendWithForwarding(queue)
+			results, err := r.sendWithExpiries(queue)
 			if err != nil {
 				return nil, err
 			}

@@ -45,7 +45,7 @@ func listUnfundedDebits(unfunded []*Write, histories map[writeKey]*holdHistory, 
 			}
 		case history != nil:
 			settlement := history.computeSettlement(0)
-			if key = history.hold.getKey(); settlement.State == pb.HoldState_open && history.getDeadline() > lastDebits[write.Account].timestamp {
+			if key = history.hold.getKey(); settlement.State == pb.HoldState_open && !history.isOverdue && history.getDeadline() > lastDebits[write.Account].timestamp {
 				debit.spent = max(0, history.getAmount()-settlement.Captured)
 			}
 			debit.released = max(0, cmp.Or(request.GetCreateHold().GetAmount(), request.GetAdjustHold().GetAmount())-debit.spent-settlement.Captured)
@@ -90,12 +90,16 @@ func (h *holdHistory) computeReserved(isUnfunded map[writeKey]bool) int64 {
 	return max(0, amount-captured)
 }
 
-// setReturningAmounts sets that of each debit to what it releases, plus the later credits of its account. It omits the credits from an account
-// that cannot pay all its debits, as when the record lacks its funding, since an advance for them might never be repaid.
+// setReturningAmounts sets that of each debit to what it releases, plus the later credits of its account, plus what the forwarding will bring. It omits
+// the credits from an account that cannot pay all its debits, as when the record lacks its funding, since an advance for them might never be repaid.
 func (r *replayer) setReturningAmounts(debits []unfundedDebit) error {
 	byPayer := map[string][]unfundedDebit{}
+	var payeeIDs []string
 	for _, debit := range debits {
 		byPayer[debit.Account] = append(byPayer[debit.Account], debit)
+		for _, payee := range debit.credits {
+			payeeIDs = append(payeeIDs, payee.To)
+		}
 	}
 	if len(byPayer) == 0 {
 		return nil
@@ -104,12 +108,22 @@ func (r *replayer) setReturningAmounts(debits []unfundedDebit) error {
 	if err != nil {
 		return err
 	}
-	isInsolvent, credits := findInsolventPayers(byPayer, funds), map[string]int64{}
+	snapshot, err := r.fetchClosureSnapshot(payeeIDs)
+	if err != nil {
+		return err
+	}
+	var inflows map[string]int64
+	isInsolvent, credits := map[string]bool{}, map[string]int64{}
+	for insolventCount := -1; insolventCount < len(isInsolvent); {
+		insolventCount, inflows = len(isInsolvent), planInflows(snapshot, debits, isInsolvent)
+		addInsolventPayers(isInsolvent, byPayer, funds, inflows)
+	}
 	for _, debit := range slices.Backward(debits) {
-		if debit.setReturningAmount(debit.released); isInsolvent[debit.Account] {
+		amount := money.AddSaturating(debit.released, max(0, inflows[debit.Account]))
+		if debit.setReturningAmount(amount); isInsolvent[debit.Account] {
 			continue
 		}
-		debit.setReturningAmount(money.AddSaturating(debit.released, credits[debit.Account]))
+		debit.setReturningAmount(money.AddSaturating(amount, credits[debit.Account]))
 		for _, payee := range debit.credits {
 			credits[payee.To] = money.AddSaturating(credits[payee.To], payee.Amount)
 		}
@@ -117,9 +131,25 @@ func (r *replayer) setReturningAmounts(debits []unfundedDebit) error {
 	return nil
 }
 
-// findInsolventPayers returns the accounts that are unknown, or whose funds, with the credits from the solvent payers, do not cover their debits.
-func findInsolventPayers(byPayer map[string][]unfundedDebit, funds map[string]int64) map[string]bool {
-	sums, isInsolvent := map[string]money.Sum{}, map[string]bool{}
+// planInflows returns what the forwarding would add to each account after debits. The advances that exist come first.
+func planInflows(snapshot *closureSnapshot, debits []unfundedDebit, isInsolvent map[string]bool) map[string]int64 {
+	credits, spent := map[string][]accountCredit{}, map[string]int64{}
+	for _, debit := range debits {
+		spent[debit.Account] = addAmounts(spent[debit.Account], debit.spent)
+		for _, payee := range debit.credits {
+			if !isInsolvent[debit.Account] {
+				credits[payee.To] = append(credits[payee.To], accountCredit{debit.region, debit.timestamp, payee.Amount})
+			}
+		}
+	}
+	plan := planForwarding(snapshot, credits)
+	plan.coverDebits(spent)
+	return plan.sumMissingTransfers()
+}
+
+// addInsolventPayers adds the accounts that are unknown, or whose funds and inflows, with the credits from the solvent payers, do not cover their debits.
+func addInsolventPayers(isInsolvent map[string]bool, byPayer map[string][]unfundedDebit, funds, inflows map[string]int64) {
+	sums := map[string]money.Sum{}
 	addCredits := func(payerID string, sign int64) (payeeIDs []string) {
 		for _, debit := range byPayer[payerID] {
 			for _, payee := range debit.credits {
@@ -129,8 +159,10 @@ func findInsolventPayers(byPayer map[string][]unfundedDebit, funds map[string]in
 		return payeeIDs
 	}
 	for payerID, debits := range byPayer {
-		addCredits(payerID, 1)
-		sums[payerID] = sums[payerID].AddAmount(funds[payerID])
+		if !isInsolvent[payerID] {
+			addCredits(payerID, 1)
+		}
+		sums[payerID] = sums[payerID].AddAmount(funds[payerID]).AddAmount(inflows[payerID])
 		for _, debit := range debits {
 			sums[payerID] = sums[payerID].AddAmount(-debit.spent)
 		}
@@ -141,5 +173,4 @@ func findInsolventPayers(byPayer map[string][]unfundedDebit, funds map[string]in
 			isInsolvent[accountID], pending = true, append(pending, addCredits(accountID, -1)...)
 		}
 	}
-	return isInsolvent
 }

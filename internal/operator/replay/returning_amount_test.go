@@ -82,7 +82,7 @@ func TestHoldThatHasExpiredBeforeASurvivingDebitReturnsItsAmount(t *testing.T) {
 			} else if write.Request.GetCreateHold() != nil && write.HoldRemaining == nil && write.GetReturningAmount() != 100 {
 				outcome = pb.ReplayOutcome_unfunded
 			}
-			results = append(results, &pb.ReplayResult{Outcome: outcome})
+			results = append(results, &pb.ReplayResult{Outcome: outcome, ClosedAccountPage: new(pb.ClosedAccountPage)})
 		}
 		return results, nil
 	})

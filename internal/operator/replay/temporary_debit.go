@@ -43,7 +43,12 @@ func (r *replayer) indexAnswered() (histories map[writeKey]*holdHistory, lastDeb
 			lastDebits[write.Account] = write
 		}
 	}
-	return indexHoldHistories(r.answered), lastDebits, isAnswered
+	histories = indexHoldHistories(r.answered)
+	for _, history := range histories {
+		deadline, periods := history.deadlineWrite.message.Answer.HoldDeadline, r.cluster.Regions[history.hold.region].Restore.LostPeriods
+		history.isOverdue = deadline != nil && len(periods) > 0 && *deadline <= periods[len(periods)-1].Until
+	}
+	return histories, lastDebits, isAnswered
 }
 
 // listUnfunded returns those of r.answered that problems has as unfunded.

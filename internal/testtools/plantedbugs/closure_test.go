@@ -32,27 +32,32 @@ func init() {
 			{"core/ledger/closure.go", "len(write.Derived) > 0 {", "len(write.Derived) > 1 {"},
 		}},
 		plantedBug{"replay_forwards_nothing", "restore", []substitution{
-			{"operator/replay/closure.go", "hasProgress := true; hasProgress;", "hasProgress := false; hasProgress;"},
+			{"operator/replay/closure.go", "r.sendOnce(writes, false)", "r.sendOnce(nil, false)"},
 		}},
 	)
 	scenarioBugs = append(scenarioBugs, plantedBug{"closed_region_forwards", "", []substitution{
-		{forwarder, "if !f.Cluster.IsClosed(f.Region) {", "if true {"},
-	}}, plantedBug{"second_replay_forwards_later_credit", "", []substitution{
-		{"core/ledger/closure.go", "getAmount(command.Account)-command.KeptAmount", "getAmount(command.Account)"},
+		{forwarder, " && !f.Cluster.IsClosed(f.Region) {", " {"},
 	}})
-	const deficit, lateRestriction = "operator/replay/deficit.go", "core/shard/closure/late_restriction.go"
+	const plan, schedule, restriction = "operator/replay/forwarding_plan.go", "operator/replay/forwarding_schedule.go", "operator/replay/restriction.go"
+	const history = "operator/replay/account_history.go"
 	linkBugs["TestReplayOfACreditAfterARestrictionThatItsRegionHadNotApplied"] = []plantedBug{
-		{"replay_forwards_more_than_the_deficit", "", []substitution{{deficit, "min(route.source.KeptAmount, deficits[route.targetID])", "route.source.KeptAmount"}}},
-		{"replay_prefers_the_later_successor", "", []substitution{{"operator/replay/closure.go", "r.forwardAllExcept(isExcepted);", "r.forwardAllExcept(isUnfunded);"}}},
+		{"replay_forwards_more_than_the_deficit", "", []substitution{{"operator/replay/flow.go", "pullFlow(sink, -n.excesses[sink], sink)", "pullFlow(sink, math.MaxInt32, sink)"}}},
+		{"replay_prefers_the_later_successor", "", []substitution{{plan, "sourceDeadline != 0 {", "sourceDeadline != 0 && route.isPresent {"}}},
 	}
-	linkBugs["TestReplayFundsEveryDebitAmongConcurrentClosures"] = []plantedBug{
-		{"replay_forwards_to_ambiguous_successor", "", []substitution{{forwarder, " && !f.hasAmbiguousSuccessor(accountID)", ""}}},
+	linkBugs["TestReplayForwardsEarlierCreditsWithoutAnotherRegionsRestriction"] = []plantedBug{
+		{"second_replay_forwards_later_credit", "", []substitution{{plan, "missing.addTransfer(transfer.payerID, transfer.payeeID, -transfer.amount)", "_ = transfer"}}},
+	}
+	linkBugs["TestReplayRepeatsTheLostForwardingTransfers"] = []plantedBug{
+		{"replay_forwards_to_ambiguous_successor", "", []substitution{{restriction, "return next.region == h.region || next.timestamp <=", "return true || next.timestamp <="}}},
+		{"replay_dates_releases_anew", "", []substitution{{history, "if hold.hold.region == history.region {", "if false {"}}},
+		{"replay_reverses_nothing", "", []substitution{{plan, "amount > 0 && closure != nil {", "amount > 0 && closures[pair] != nil {"}}},
+		{"replay_plans_no_inflow", "", []substitution{{"operator/replay/returning_amount.go", "max(0, inflows[debit.Account])", "0"}}},
 	}
 	linkBugs["TestReplayForwardsAllCreditsBeforeALostRestriction"] = []plantedBug{
-		{"replayed_freeze_precedes_forwarding", "", []substitution{{"operator/replay/closure.go", "ends[write] = true", "ends[write] = false"}}},
+		{"replayed_freeze_precedes_forwarding", "", []substitution{{schedule, "findState(share.states, timestamp)", "findState(share.states, endOfTime)"}}},
 	}
 	linkBugs["TestReplayPassesNoRestrictionThatItsRegionHadApplied"] = []plantedBug{
-		{"replay_passes_applied_freeze", "", []substitution{{lateRestriction, "wasApplied(freeze.Origin, freeze.Timestamp) || ", ""}}},
-		{"replay_passes_applied_closure", "", []substitution{{lateRestriction, "if wasApplied(closure.Origin, closure.Timestamp) {", "if false {"}}},
+		{"replay_passes_applied_freeze", "", []substitution{{restriction, "case next.isFreeze && len(lifting) == 0, ", "case "}}},
+		{"replay_passes_applied_closure", "", []substitution{{restriction, "compareRestrictions(next, closure) > 0:", "false:"}}},
 	}
 }

@@ -11,7 +11,6 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/operator/replay"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func (r *clockRun) closeAccount(region int, accountID, successorID string) *pb.WriteResponse {
@@ -197,15 +196,14 @@ func TestReplayForwardsAllCreditsBeforeALostRestriction(t *testing.T) {
 	}
 }
 
-// The record starts after the closure, so the replay does not know that the freeze has ended a forwarding.
+// The record starts after the closure, so only the ledger shows that the freeze has ended a forwarding.
 func TestReplayOfALostFreezeWhoseClosureHasNoLine(t *testing.T) {
 	t.Parallel()
 	f := startClosedReplayFixture(t)
 	writes := append(f.confirmForwardedDeposit(), f.confirmWrite(`freeze_account {account_id: "us.closed" id: "us.freeze"}`))
 	f.loseAndRestore()
 	require.Empty(t, f.replayLines(writes...))
-	balance := f.readAccount("us.b").Balance
-	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Equal(t, "30", balance) })
+	require.Equal(t, "30", f.readAccount("us.b").Balance)
 }
 
 // Each case has the writes of us before its isolation, and then the lost ones. eu makes its restriction at the element late.
@@ -286,8 +284,7 @@ func TestReplayForwardsUnderTheFirstOfFiveClosures(t *testing.T) {
 	}
 	writes := f.confirmForwardedDeposit()
 	f.loseAndRestore()
-	problems := f.replayLines(writes...)
-	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Empty(t, problems) })
+	f.requireReplayedBalances(writes, map[string]string{"us.b": "0", "us.closed": "30"})
 }
 
 // The record lacks the deposit that has funded the debit.
@@ -328,7 +325,7 @@ func TestReplayListsWhatItForwardsPastAFreeze(t *testing.T) {
 		writes = append(writes, f.confirmWrite(`withdraw {account_id: "us.b" id: "us.debit" amount: 70}`))
 		f.loseAndRestore()
 		report := f.replayWithReport(writes, func(batch []*pb.AnsweredWrite) []*pb.ReplayResult {
-			if losesResponses && batch[0].GetShareForwarding().GetLateRestriction() != nil {
+			if losesResponses && batch[0].GetIsForwarding() {
 				f.loss.replayBatch(batch)
 			}
 			return f.loss.replayBatch(batch)

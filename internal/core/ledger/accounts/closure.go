@@ -63,6 +63,12 @@ func (t *Table) ListClosures(key postings.AccountKey) (closures []Closure) {
 	return closures
 }
 
+// KeepsClosuresSince reports whether ListClosures has every closure of an account that has held since timestamp.
+func (t *Table) KeepsClosuresSince(key postings.AccountKey, timestamp cut.Timestamp) bool {
+	closures := t.ListClosures(key)
+	return len(closures) < maxKeptClosures || closures[len(closures)-1].DecisionTime <= timestamp
+}
+
 // HasClosures reports whether any account is closed.
 func (t *Table) HasClosures() bool { return len(t.closures.encoded) > 0 }
 

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/annotation"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/base/timing"
@@ -57,19 +56,10 @@ type Forwarder struct {
 	// failed has the accounts that wait for retryTimer.
 	failed     map[postings.AccountKey]bool
 	retryTimer timing.Timer
+	// hasRaisedAlarm is reset with failed.
+	hasRaisedAlarm bool
 	// nextKey is where the search continues.
 	nextKey postings.AccountKey
-	// pass is nil unless a replay waits for one.
-	pass *replayPass
-}
-
-// replayPass visits each account once, although the region is closed.
-type replayPass struct {
-	isSelected     func(accountID string) bool
-	deadline       time.Duration
-	isSearched     bool
-	forwardedCount int
-	done           func(forwardedCount int)
 }
 
 // attempt forwards one account under closure.
@@ -77,8 +67,6 @@ type attempt struct {
 	key       postings.AccountKey
 	accountID string
 	closure   accounts.Closure
-	// restriction is nil unless a replay forwards in the state before it.
-	restriction *pb.LateRestriction
 	// successor is nil until it is resolved. chain has its ID, and then those of its successors that have been asked for.
 	successor *wire.ResolvedPayee
 	chain     []string
@@ -89,65 +77,32 @@ func NewForwarder(options Options) *Forwarder {
 	return &Forwarder{Options: options, attempts: map[postings.AccountKey]bool{}, failed: map[postings.AccountKey]bool{}}
 }
 
-// StartReplayPass forwards the accounts that request selects, and calls done unless deadline passes or another pass replaces this one. A
-// closed region otherwise forwards nothing, since a lost debit that precedes the closure may still need the share.
-func (f *Forwarder) StartReplayPass(request *pb.ShareForwarding, deadline time.Duration, done func(forwardedCount int)) {
-	isExcepted := map[string]bool{}
-	for _, accountID := range request.ExceptAccountIds {
-		isExcepted[accountID] = true
-	}
-	next := &replayPass{deadline: deadline, done: done, isSelected: func(accountID string) bool {
-		return !isExcepted[accountID] && (request.OnlyAccountId == "" || request.OnlyAccountId == accountID && !f.hasAmbiguousSuccessor(accountID))
-	}}
-	if f.pass != nil {
-		next.forwardedCount = f.pass.forwardedCount // A router repeats a slow call.
-	}
-	f.pass, f.nextKey = next, 0
-	clear(f.failed)
-	if next.isSearched = request.LateRestriction != nil; next.isSearched {
-		f.forwardBefore(request.LateRestriction)
-	}
-}
-
-// Tick starts the attempts that are due.
+// Tick starts the attempts that are due. A closed region forwards nothing, since a lost debit that precedes the closure may still need the
+// share. Its replay makes the transfers instead.
 func (f *Forwarder) Tick() {
 	if len(f.failed) > 0 && f.retryTimer.TryFire(f.Now, retryInterval) {
 		clear(f.failed)
+		f.hasRaisedAlarm = false
 	}
-	switch pass := f.pass; {
-	case f.ClusterVersion < version.V6:
-	case pass == nil:
-		if !f.Cluster.IsClosed(f.Region) {
-			f.continueSearch()
-		}
-	case f.Now >= pass.deadline:
-		f.pass = nil
-	case !pass.isSearched:
-		pass.isSearched = f.continueSearch()
-	case len(f.attempts) == 0:
-		f.pass = nil
-		pass.done(pass.forwardedCount)
+	if f.ClusterVersion >= version.V6 && !f.Cluster.IsClosed(f.Region) {
+		f.continueSearch()
 	}
 }
 
-// continueSearch reports whether it has reached the last account.
-func (f *Forwarder) continueSearch() (isAtEnd bool) {
+func (f *Forwarder) continueSearch() {
 	for visitCount := 0; visitCount < maxVisitsPerTick && len(f.attempts) < maxAttempts; visitCount++ {
 		key, found := f.Ledger.Accounts.FindForwardable(f.nextKey)
 		if !found {
 			f.nextKey = 0
-			return true
+			return
 		}
 		if f.nextKey = key + 1; f.attempts[key] || f.failed[key] || f.Ledger.GetForwardableAmount(key) == 0 {
 			continue
 		}
-		if accountID := string(f.Ledger.Accounts.GetAccountID(key)); f.pass == nil || f.pass.isSelected(accountID) {
-			closure, _ := f.Ledger.Accounts.FindClosure(key)
-			f.attempts[key] = true
-			f.resolveSuccessor(&attempt{key: key, accountID: accountID, closure: closure}, closure.SuccessorID)
-		}
+		closure, _ := f.Ledger.Accounts.FindClosure(key)
+		f.attempts[key] = true
+		f.resolveSuccessor(&attempt{key: key, accountID: string(f.Ledger.Accounts.GetAccountID(key)), closure: closure}, closure.SuccessorID)
 	}
-	return false
 }
 
 // resolveSuccessor follows the chain of successors from accountID, until that shows whether the closure of a is the latest of a cycle.
@@ -155,9 +110,6 @@ func (f *Forwarder) continueSearch() (isAtEnd bool) {
 func (f *Forwarder) resolveSuccessor(a *attempt, accountID string) {
 	a.chain = append(a.chain, accountID)
 	request := &wire.Request{Operation: wire.Operation_RESOLVE_SUCCESSOR, Account: accountID}
-	if f.pass != nil {
-		request.Replay = new(wire.Replay) // The lookup may then ask another closed region.
-	}
 	f.CallShard(request, f.Now+retryInterval, func(response *wire.Response) {
 		resolved := response.Payee
 		a.successor = cmp.Or(a.successor, resolved)
@@ -191,15 +143,15 @@ func (f *Forwarder) proposeTransfer(a *attempt) {
 		open.Entry = ledger.AppendForwarding(open.Entry, &ledger.Forwarding{
 			Account: a.key, ClosureOrigin: a.closure.Origin, ClosureTimestamp: a.closure.Timestamp,
 			SuccessorShard: shard, SuccessorKey: postings.AccountKey(a.successor.Key),
-			Annotation:          annotation.Encode(postings.FormatID(f.Cluster, a.closure.Origin, a.closure.Name), nil),
-			IgnoresRestrictions: a.restriction != nil, KeptAmount: a.restriction.GetKeptAmount(),
+			Annotation: annotation.Encode(postings.FormatID(f.Cluster, a.closure.Origin, a.closure.Name), nil),
 		})
 	}
 }
 
 // failWithAlarm raises one alarm per retryInterval at most.
 func (f *Forwarder) failWithAlarm(a *attempt, successorDefect string) {
-	if len(f.failed) == 0 {
+	if !f.hasRaisedAlarm {
+		f.hasRaisedAlarm = true
 		f.RaiseAlarm(fmt.Sprintf("the closed account %q keeps its balance, since its successor %q %s; close it again with another successor",
 			a.accountID, a.closure.SuccessorID, successorDefect))
 	}
@@ -218,8 +170,6 @@ func (f *Forwarder) ObserveApplied() {
 			continue
 		}
 		f.SendCredits(result.SuccessorShard)
-		if f.Counters["shares_forwarded"]++; f.pass != nil {
-			f.pass.forwardedCount++
-		}
+		f.Counters["shares_forwarded"]++
 	}
 }
