@@ -7,6 +7,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -39,6 +40,10 @@ func (l *Leader) FindAdditionWaitCause() string {
 		return "is fetching the earlier history, which a cluster's second region needs before its commit"
 	}
 	return ""
+}
+
+func (l *Leader) rejectForSeededHistory(operation *call.Operation) {
+	l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the request needs history that shard %d of this added region is still fetching; use another region", l.shard)
 }
 
 // findMemberWaitCause returns a format for the name of member.

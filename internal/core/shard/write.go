@@ -39,6 +39,11 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 	case operation.Terms.NeedsPrefix() && l.selectPrefix(operation):
 	case l.turn.GetOwner(operation.GetWriteID()) != l.turn.Region:
 		l.serveForeignID(operation)
+	case operation.Terms.GetMatchAnyRegion() && l.ledger.History.LacksAnySeededHistory():
+		// The write may repeat one that the history lacks.
+		if !l.replyFromHistory(operation) {
+			l.rejectForSeededHistory(operation)
+		}
 	case l.answerInheritedOpening(operation):
 	case l.rejectIfSummarized(operation):
 	case l.rejectIfOverdue(operation):
@@ -257,7 +262,7 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 	case ledger.Summarized:
 		l.reply(operation, l.newSummarizedFailure(operation.PaymentId))
 	case ledger.HistoryMissing:
-		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the request needs history that shard %d of this added region is still fetching; use another region", l.shard)
+		l.rejectForSeededHistory(operation)
 	case ledger.RemainderRefused:
 		l.reply.SendFailure(operation, wire.Code_RESTORED, "id %q: a restore kept %d of its amount, and the other %d fail with %v; "+
 			"retry it once that is fixed", operation.PaymentId, result.PaidAmount, operation.Amount-result.PaidAmount, result.Refusal)

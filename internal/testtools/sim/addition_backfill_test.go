@@ -77,6 +77,18 @@ func TestAddedRegionCountsForTwoRegionsOnlyWithTheHistoryOfAllShardsAndOrigins(t
 	}
 }
 
+func TestAddedRegionDoesNotPayARepeatDuringItsBackfill(t *testing.T) {
+	f := startBackfillFixture(t, 3, 1)
+	const format = `deposit {account_id: "us.shop" id: "%s.rrn-17" amount: 5 match_any_region: true}`
+	f.confirmWrites(regionUS, fmt.Sprintf(format, "us"))
+	f.openAddedRegion()
+	f.requireUnavailable(fmt.Sprintf(format, "sa"))
+	f.confirmWrites(regionSA, fmt.Sprintf(format, "us"))
+	f.finishBackfill()
+	require.Equal(t, "us.rrn-17", f.executeOperation(regionSA, fmt.Sprintf(format, "sa")).GetWrite().GetId())
+	f.requireBalance(regionSA, "us.shop", 105)
+}
+
 func TestAddedRegionIssuesNoFeedCursorDuringItsBackfill(t *testing.T) {
 	f := startBackfillFixture(t, 3, 1)
 	f.openAddedRegion()
