@@ -80,6 +80,7 @@ type operation struct {
 	isSentRead       bool
 	needsTwoRegions  bool
 	matchesAnyRegion bool
+	hasMintedID      bool
 	readKind         timing.ReadKind
 	// dueTime is the deadline of the current attempt or, in the retry queue, when to start the next.
 	dueTime time.Time
@@ -91,8 +92,8 @@ type operation struct {
 //
 // An operation's own ConsistencyToken is sent instead of the client's.
 //
-// A payment with an empty ID gets a minted one, written into the caller's message. Submit
-// keeps no reference to the messages. The operations are independent, and execute in any order.
+// A payment with an empty ID gets a minted one, written into the caller's message. If operations lists that message again, the later
+// element fails with [ErrInvalid]. Submit keeps no reference to the messages. The operations are independent, and execute in any order.
 //
 // done is called exactly once per operation, with its index in operations and either a result, which is never an
 // OperationError, or an error as the blocking methods return it. A refusal is a result with the status [Refused], not
@@ -121,15 +122,21 @@ func (c *Client) Submit(
 	for index, request := range operations {
 		state := &states[index]
 		state.call, state.index, state.callerTag = shared, index, request.GetTag()
-		state.accountID, state.writeID = c.assignID(request, now)
+		state.accountID, state.writeID, state.hasMintedID = c.assignID(request, now)
 		state.needsTwoRegions, state.readKind = request.GetDurability() == TwoRegions, getReadKind(request)
 		state.matchesAnyRegion = request.GetMatchAnyRegion()
 		bodySize += request.SizeVT()
 	}
 	bodies := make([]byte, bodySize)
 	accepted := make([]*operation, 0, len(operations))
+	repeatedIndexes := findRepeatedMessages(states)
 	for index, request := range operations {
 		state := &states[index]
+		if first, isRepeated := repeatedIndexes[index]; isRepeated {
+			c.completeOperation(state, nil, fmt.Errorf("%w: operations[%d] is the same message as operations[%d], so both would get one ID; "+
+				"use one message per payment", ErrInvalid, index, first))
+			continue
+		}
 		if state.body, bodies, err = encodeOperation(request, bodies); err != nil {
 			c.completeOperation(state, nil, fmt.Errorf("%w: operations[%d]: %w", ErrInvalid, index, err))
 			continue
@@ -147,6 +154,27 @@ func (c *Client) Submit(
 	}
 }
 
+// findRepeatedMessages maps the index of each operation whose ID was minted for an earlier one of states to the index of that.
+func findRepeatedMessages(states []operation) (repeatedIndexes map[int]int) {
+	hasMintedID, hasLaterID := false, false
+	for index := range states {
+		hasMintedID = hasMintedID || states[index].hasMintedID
+		hasLaterID = hasLaterID || hasMintedID && !states[index].hasMintedID && states[index].writeID != ""
+	}
+	if !hasLaterID {
+		return nil
+	}
+	repeatedIndexes, mintedIndexes := map[int]int{}, map[string]int{}
+	for index := range states {
+		if state := &states[index]; state.hasMintedID {
+			mintedIndexes[state.writeID] = index
+		} else if first, found := mintedIndexes[state.writeID]; found {
+			repeatedIndexes[index] = first
+		}
+	}
+	return repeatedIndexes
+}
+
 func (c *Client) reserveCapacity(count int) error {
 	if c.pendingCount.Add(int64(count)) > int64(c.options.MaxPendingOperations) {
 		c.pendingCount.Add(-int64(count))
@@ -158,7 +186,7 @@ func (c *Client) reserveCapacity(count int) error {
 }
 
 // assignID mints the ID of a payment that has none. It returns the account whose shard executes request.
-func (c *Client) assignID(request *pb.Operation, now time.Time) (accountID, writeID string) {
+func (c *Client) assignID(request *pb.Operation, now time.Time) (accountID, writeID string, isMinted bool) {
 	var paymentID *string
 	// An adjustment, capture, void or refund belongs to the region that owns relatedID.
 	var relatedID string
@@ -194,17 +222,17 @@ func (c *Client) assignID(request *pb.Operation, now time.Time) (accountID, writ
 	case request.GetSetRightsRegions() != nil:
 		accountID, paymentID = request.GetSetRightsRegions().GetAccountId(), &request.GetSetRightsRegions().Id
 	case request.GetCreateAccount() != nil:
-		return request.GetCreateAccount().GetId(), request.GetCreateAccount().GetId()
+		return request.GetCreateAccount().GetId(), request.GetCreateAccount().GetId(), false
 	case request.GetGetPayment() != nil:
-		return request.GetGetPayment().GetAccountId(), ""
+		return request.GetGetPayment().GetAccountId(), "", false
 	default:
-		return request.GetGetAccount().GetId(), ""
+		return request.GetGetAccount().GetId(), "", false
 	}
-	if *paymentID == "" {
+	if isMinted = *paymentID == ""; isMinted {
 		owner, _ := ids.Split(relatedID)
 		*paymentID = ids.MintOrdered(cmp.Or(owner, c.options.Region), now, rand.Uint64)
 	}
-	return accountID, *paymentID
+	return accountID, *paymentID, isMinted
 }
 
 // dispatchOperations hands operations to nodes, with one lock acquisition and one wake-up per node.
