@@ -30,3 +30,6 @@ That still verified the cluster only with repaired clocks. Now the client voids 
 **Why `capture-needs-right-clocks` stays open.** Let three regions restart with clocks that are an hour apart from each other, and a hold have half an hour left by the middle one. If that is right, the capture must be confirmed. If the
 fastest is right, it must be refused. The nodes have the same inputs in both cases, so either final answer can be wrong. Where one peer has kept an agreed time, the region could adopt that. It was not built: one region could then set
 another's time, also from a period with a wrong majority, and expire holds early.
+
+**A later lead.** One recorded run had a capture 2.3 s after its hold's deadline, in a region that had restarted while cut off. It did not show whether the capture had `allow_excess`, which is valid then.
+`TestRegionThatRestartsWhileCutOffConfirmsOnlyExcessCapturesAfterTheDeadline` tries every other kind of capture and an adjustment across the downtime and changes of the leader, and none is confirmed.

@@ -13,7 +13,7 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// maxExpiriesPerBatch bounds the expiries that one read causes, and those of one account in one entry.
+// maxExpiriesPerBatch bounds the expiries of one account that one read causes, and those in one entry.
 const maxExpiriesPerBatch = 64
 
 // accountExpiry expires the overdue holds of the accounts that requests need, ahead of holdExpiry and without its budget.
@@ -99,25 +99,55 @@ func (l *Leader) serveExpiryQuery(peer int, query *wire.ExpiryQuery) {
 	})
 }
 
-// expireHoldsForRead reports whether it has deferred a read of an account or its holds until a batch of its overdue holds has expired.
-// The read does not wait for the holds of other regions, whose expiries it only requests.
+// hasOverdueHolds reports whether this shard has holds that wait for their expiry, in any region.
+func (l *Leader) hasOverdueHolds() bool {
+	return l.links.GetExpiryBacklogMask() != 0 || l.ledger.GetOverdueDeadline() != 0
+}
+
+// expireHoldsForRead reports whether it has deferred a read of accounts or their holds; see expireAccountHolds.
 func (l *Leader) expireHoldsForRead(operation *call.Operation) (isDeferred bool) {
-	if kind := operation.Operation; kind != wire.Operation_GET_ACCOUNT && kind != wire.Operation_GET_HOLD && kind != wire.Operation_LIST_HOLDS {
+	switch operation.Operation {
+	case wire.Operation_GET_ACCOUNT, wire.Operation_GET_HOLD, wire.Operation_LIST_HOLDS:
+		return l.hasOverdueHolds() && l.expireAccountHolds([]string{operation.Account}, func() { l.serveOperation(operation) })
+	case wire.Operation_GET_POSITION: // The cut of a snapshot covers this position.
+		return l.hasOverdueHolds() && l.expireAccountHolds(operation.Accounts, func() { l.serveOperation(operation) })
+	default:
 		return false
 	}
-	backlogMask := l.links.GetExpiryBacklogMask()
-	if backlogMask == 0 && l.ledger.GetOverdueDeadline() == 0 {
-		return false
-	}
-	key, found := l.ledger.Accounts.FindAccount([]byte(operation.Account))
-	if !found {
-		return false
-	}
-	for peer := range l.turn.RegionCount {
-		if link.HasRegion(backlogMask, peer) && l.ledger.Accounts.HasHeldAmount(key, peer) {
-			message := l.links.GetMessage(peer)
-			message.ExpiryQueries = append(message.ExpiryQueries, &wire.ExpiryQuery{Account: uint32(key), Cutoff: math.MaxUint64})
+}
+
+// expireAccountHolds reports whether any of accountIDs has overdue holds. If so, it calls resume once a batch of those of each has expired.
+// It does not wait for the holds of other regions, whose expiries it only requests.
+func (l *Leader) expireAccountHolds(accountIDs []string, resume func()) bool {
+	backlogMask, batchCount := l.links.GetExpiryBacklogMask(), 0
+	finishBatch := func() {
+		if batchCount--; batchCount == 0 {
+			resume()
 		}
 	}
-	return l.accountExpiry.expireBatch(key, math.MaxUint64, func() { l.serveOperation(operation) })
+	for _, accountID := range accountIDs {
+		key, found := l.ledger.Accounts.FindAccount([]byte(accountID))
+		if !found {
+			continue
+		}
+		for peer := range l.turn.RegionCount {
+			if link.HasRegion(backlogMask, peer) && l.ledger.Accounts.HasHeldAmount(key, peer) {
+				message := l.links.GetMessage(peer)
+				message.ExpiryQueries = append(message.ExpiryQueries, &wire.ExpiryQuery{Account: uint32(key), Cutoff: math.MaxUint64})
+			}
+		}
+		if l.accountExpiry.expireBatch(key, math.MaxUint64, finishBatch) {
+			batchCount++
+		}
+	}
+	return batchCount > 0
+}
+
+// hasOverdueHold reports whether the replica's region has a hold of the account that waits for its expiry.
+func (s *Replica) hasOverdueHold(accountID string) bool {
+	if s.GetOverdueDeadline() == 0 {
+		return false
+	}
+	key, found := s.Accounts.FindAccount([]byte(accountID))
+	return found && len(s.Holds.ListDueHolds(key, s.GetExpiryTime(), 1)) > 0
 }

@@ -66,7 +66,16 @@ func (s *sessionReads) serveRead(operation *call.Operation) {
 		s.cutWaiters.AddItem(operation, operation.Deadline)
 	case !s.hasPostings(operation.Session):
 		s.entryWaiters.AddItem(operation, operation.Deadline)
-	case !s.reader.DeferAccountRead(operation, s.replyWithAccount):
+	case r.leader == nil && r.hasOverdueHold(operation.Account): // Only the leader can expire it.
+		s.declineRead(operation)
+	case r.leader != nil && r.leader.hasOverdueHolds() && r.leader.expireAccountHolds([]string{operation.Account}, func() { s.readAccount(operation) }):
+	default:
+		s.readAccount(operation)
+	}
+}
+
+func (s *sessionReads) readAccount(operation *call.Operation) {
+	if !s.reader.DeferAccountRead(operation, s.replyWithAccount) {
 		s.replyWithAccount(operation)
 	}
 }

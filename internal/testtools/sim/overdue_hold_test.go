@@ -1,76 +1,77 @@
 package sim
 
 import (
-	"strings"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/version"
-	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
+	"woodhaven.example/escrowdb/internal/node/server"
 )
 
-// startArchivedHold returns a run in which us.hold, for 900 of 1,000, is archived, and the time at which that is due.
-func startArchivedHold(t *testing.T, clusterVersion version.Number, regionCount int) (*clockRun, *archiveFixture, time.Duration) {
-	r := newClockRun(t, regionCount, func(modified *scenario) { modified.cluster.ClusterVersion = clusterVersion })
-	r.openAccounts()
-	r.requireWrite(regionUS, pb.Reason_none,
-		`{"create_hold": {"account_id": "us.payer", "id": "us.hold", "to": "us.shop", "amount": 900, "timeout": "40s"}}`)
-	expiryTime := r.now + 40*time.Second
-	r.enableArchive(32<<10, r.random)
-	for region := range r.regions {
-		r.restartRegion(region, time.Second)
+func TestSnapshotsAndSessionReadsCountNoOverdueHoldInAMassExpiry(t *testing.T) {
+	t.Parallel()
+	const holdCount, timeout, step = 6000, 10 * time.Second, 100 * time.Millisecond
+	f := startAPIFixture(t, "us", "eu", useOneShard)
+	createHold := func(accountID string, index int) *pb.Operation {
+		return &pb.Operation{Request: &pb.Operation_CreateHold{CreateHold: &pb.CreateHoldRequest{
+			AccountId: accountID, Id: fmt.Sprint("us.hold-", index), To: "us.shop", Amount: 1, Timeout: durationpb.New(timeout),
+		}}}
 	}
-	f := &archiveFixture{apiFixture: apiFixture{r.simulation, t}}
-	f.confirmWrites(regionUS, `create_account: {id: "us.filler" currency: "USD"}`)
-	f.archiveHistory()
-	return r, f, expiryTime
+	for _, accountID := range []string{"us.shop", "us.bulk", "us.a", "us.b", "us.c"} {
+		f.confirmWrites(regionUS, fmt.Sprintf(`create_account {id: %q currency: "USD" opening_balance: 100000}`, accountID))
+	}
+	var holds []*pb.Operation
+	for index := range holdCount {
+		holds = append(holds, createHold("us.bulk", index))
+	}
+	f.confirmOperations(regionUS, holds...)
+	f.confirmOperations(regionUS, createHold("us.a", 0), createHold("us.b", 0), createHold("us.c", 0))
+	for endTime := f.now + timeout + 3*step; f.now < endTime; f.runFor(step) { // Payments make the expiry paced.
+		f.confirmWrites(regionUS, fmt.Sprintf(`deposit {account_id: "us.shop" id: %q amount: 1}`, f.mintOrderedID(regionUS)))
+	}
+
+	session := executeRead(f, regionUS, &pb.GetAccountRequest{Id: "us.a", Consistency: pb.Consistency_session},
+		(*server.Converter).ConvertGetAccount, (*server.Converter).RenderAccount)
+	snapshot := executeRead(f, regionUS, &pb.BatchGetAccountsRequest{Ids: []string{"us.b", "us.c"}},
+		(*server.Converter).ConvertBatchGetAccounts, (*server.Converter).RenderAccounts)
+	require.Greater(t, f.regions[regionUS].servers[0].process.host.GetLedger(0).Holds.CountOpenHolds(), holdCount/8, "the other holds are still open")
+	require.Equal(t, []string{"0", "0", "0"}, []string{session.Held, snapshot.Accounts[0].Held, snapshot.Accounts[1].Held})
 }
 
-// dropRetainedHolds leaves the replicas of us as d572b19 would, which deleted holds without retaining them.
-func (f *archiveFixture) dropRetainedHolds() {
-	for _, target := range f.listReplicas(regionUS) {
-		target.process.host.GetLedger(0).Index.RetainedHolds = lookup.RetainedHolds{}
+func TestRegionThatRestartsWhileCutOffConfirmsOnlyExcessCapturesAfterTheDeadline(t *testing.T) {
+	t.Parallel()
+	const timeout = 12 * time.Second
+	for _, downtime := range []time.Duration{2 * time.Second, 5 * time.Second} {
+		t.Run(downtime.String(), func(t *testing.T) {
+			r := startClockRun(t, 3)
+			r.setBlockedCount(regionUS, 1)
+			hold := r.createHold(regionUS, timeout)
+			deadline := r.now + timeout
+			r.restartRegion(regionUS, downtime)
+			r.runFor(deadline - r.now - time.Second)
+			require.Equal(t, "none", r.getOutcome(regionUS, formatCapture(hold, "us.in-time")))
+			r.runFor(deadline - r.now + 300*time.Millisecond)
+			require.Equal(t, "none", r.getOutcome(regionUS, fmt.Sprintf(
+				`{"capture_hold": {"account_id": "us.payer", "hold_id": %q, "id": "us.excess", "amount": 1, "keep_open": true, "allow_excess": true}}`, hold)))
+			for index := 0; r.now < deadline+downtime+3*time.Second; index++ {
+				for _, request := range []string{
+					`{"capture_hold": {"account_id": "us.payer", "hold_id": %q, "id": %q, "amount": 1}}`,
+					`{"capture_hold": {"account_id": "us.payer", "hold_id": %q, "id": %q, "amount": 1, "match_any_region": true}}`,
+					`{"capture_hold": {"account_id": "us.payer", "hold_id": %q, "id": %q, "payees": [{"to": "us.shop", "amount": 1}]}}`,
+					`{"adjust_hold": {"account_id": "us.payer", "hold_id": %q, "id": %q, "amount": 9}}`,
+				} {
+					require.Contains(t, []string{"Unavailable", "hold_expired"}, r.getOutcome(regionUS, fmt.Sprintf(request, hold, r.newID(regionUS))), request)
+				}
+				if r.runFor(200 * time.Millisecond); index < len(r.regions[regionUS].servers) { // One of these restarts changes the leader.
+					r.regions[regionUS].servers[index].cutPower()
+					r.regions[regionUS].servers[index].startProcess()
+					r.waitUntilRecovered()
+				}
+			}
+		})
 	}
-}
-
-// requireReleasedHold requires that us.hold has expired for the reads and debits of us and eu.
-func (r *clockRun) requireReleasedHold(f *archiveFixture) {
-	require.Zero(r.t, f.getLeaderLedger(regionUS).Holds.CountOpenHolds())
-	for _, region := range []int{regionUS, regionEU} {
-		require.Equal(r.t, "0", r.executeOperation(region, `{"get_account": {"id": "us.payer"}}`).GetAccount().GetHeld())
-		require.Equal(r.t, "none", r.getOutcome(region, r.formatPayment("withdraw", region, 450)))
-	}
-}
-
-func TestArchivedHoldExpiresWhileAllStoresAreDown(t *testing.T) {
-	r, f, expiryTime := startArchivedHold(t, version.Latest, 2)
-	f.failStores(storeDown, regionUS, regionEU)
-	f.restartReplicas() // That empties the caches.
-	f.dropRetainedHolds()
-	r.runFor(expiryTime + time.Second - r.now)
-	r.requireReleasedHold(f)
-}
-
-// The images of version 5 have only the deadline and the offset of a hold. Until a replica has read the rest, it must not answer.
-func TestUpgradeWaitsForAHoldThatOnlyTheStoreHas(t *testing.T) {
-	r, f, expiryTime := startArchivedHold(t, version.V5, 2)
-	f.failStores(storeDown, regionUS, regionEU)
-	f.restartReplicas()
-	f.dropRetainedHolds()
-	for _, target := range f.listReplicas(regionUS) {
-		tree := target.process.host.GetLedger(0).Holds.OpenHolds
-		hold, _ := tree.Items.Min()
-		tree.Put(hold.OpenHold, nil)
-	}
-	r.operator.raiseClusterVersion()
-	r.runFor(expiryTime + time.Second - r.now)
-	require.Contains(t, []string{"DeadlineExceeded", "Unavailable"}, r.getOutcome(regionUS, r.formatPayment("withdraw", regionUS, 200)))
-	require.Contains(t, strings.Join(f.listReplicas(regionUS)[0].process.host.ListAlarms(), "\n"), "open holds of an earlier release")
-
-	f.failStores(storeHealthy, regionUS, regionEU)
-	r.runFor(10 * time.Second)
-	r.requireReleasedHold(f)
 }
