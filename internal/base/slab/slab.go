@@ -37,7 +37,11 @@ type ID uint64
 type Slab struct {
 	classes   [classCount]sizeClass
 	usedCount int
+	usedSize  uint64
 }
+
+// GetUsedSize returns the size in bytes of the slots that are in use.
+func (s *Slab) GetUsedSize() uint64 { return s.usedSize }
 
 type sizeClass struct {
 	chunks    [][]byte
@@ -76,7 +80,7 @@ func (s *Slab) Add(content []byte) (id ID) {
 	}
 	slot := s.getSlot(id)
 	binary.LittleEndian.PutUint32(slot, uint32(copy(slot[lengthSize:], content)))
-	s.usedCount++
+	s.usedCount, s.usedSize = s.usedCount+1, s.usedSize+uint64(len(slot))
 	return id
 }
 
@@ -96,6 +100,7 @@ func (s *Slab) Free(id ID) {
 		return
 	}
 	class := &s.classes[id%classCount]
+	s.usedSize -= uint64(slotSizes[id%classCount])
 	// A slab with one chunk keeps it, since a single item may come and go.
 	if s.usedCount--; s.usedCount == 0 && len(class.chunks) > 1 {
 		*s = Slab{}

@@ -80,7 +80,7 @@ func (h *Host) buildNodeReport() *wire.NodeReport {
 			Group: group, IsLeader: status.Role == "leader", IsVoter: status.Role == "leader" || status.Role == "follower", IsPlaced: status.IsPlaced,
 		}
 		if shard := h.GetGroupIndex(group); h.IsShardGroup(shard) {
-			reported.MemorySize, reported.DiskSize = h.shards[shard].Accounts.EstimateMemorySize(), resources.ShardDiskSizes[shard]
+			reported.MemorySize, reported.DiskSize = h.shards[shard].EstimateMemorySize(), resources.ShardDiskSizes[shard]
 		}
 		report.Replicas = append(report.Replicas, reported)
 	}

@@ -56,7 +56,7 @@ func (f *Files) getSizeToHorizon(segmentCount int) uint64 {
 }
 
 func (f *Files) estimateImageSize() uint64 {
-	return ImageBytesPerAccount * uint64(f.accounts.CountAccounts()+f.holds.OpenHolds.Len())
+	return ImageBytesPerAccount*uint64(f.accounts.CountAccounts()+f.holds.OpenHolds.Len()) + f.index.RetainedHolds.GetContentSize()
 }
 
 // maxUnpacedStepCount limits CountUnpacedSteps to about 2 ms per tick.

@@ -49,6 +49,15 @@ func (r *RetainedHolds) AddHold(encoded []byte) {
 	}
 }
 
+// GetContentSize returns the approximate number of bytes that the retained postings take in an image.
+func (r *RetainedHolds) GetContentSize() uint64 { return r.contents.GetUsedSize() }
+
+// EstimateMemorySize returns the number of bytes of memory that r needs.
+func (r *RetainedHolds) EstimateMemorySize() uint64 {
+	const mapEntrySize = 32
+	return r.GetContentSize() + uint64(len(r.byHash)+len(r.hashByOffset))*mapEntrySize
+}
+
 // getContent returns bytes that are valid until the next change of r.
 func (r *RetainedHolds) getContent(hash uint64) []byte { return r.contents.Get(r.byHash[hash]) }
 

@@ -174,7 +174,7 @@ func (e *Exchange) observeReplicas() (replicaCount, accountCount, openedCount in
 func (e *Exchange) estimateStateSize() (size int) {
 	for shard := range e.accountCounts {
 		if state := e.source.findLedger(shard); state != nil {
-			size += int(state.Accounts.EstimateMemorySize() + state.Holds.EstimateMemorySize())
+			size += int(state.EstimateMemorySize())
 		}
 	}
 	return size

@@ -107,6 +107,7 @@ func TestLaterPageOfHoldsTakesNoStateFromAnotherRegion(t *testing.T) {
 	require.Len(t, r.serveRequests(r.reader.ReplyWithHolds, time.Second, request)[0].Listing.Holds, 2)
 
 	c.RequireResult(ledgertest.NewCapture(ledgertest.Alice, "capture", "hold-1", 10, false))
+	ledgertest.AddDeposits(c, 10) // A segment is deleted only once that frees more than the image of the open holds takes.
 	c.Replicate()
 	c.ArchiveHistory(ledgertest.US)
 	c.Replicate()
