@@ -99,20 +99,51 @@ func (l *Leader) redirectFollowUp(operation *call.Operation) {
 	if operation.Operation == wire.Operation_REFUND {
 		search.Account = operation.Payees[0].To
 		l.callAccountShard(search, operation.Deadline, finishSearch)
-	} else if original, err := l.findOriginal(search); original != nil {
+		return
+	}
+	var original *pb.Payment
+	err := l.ledger.Index.RunWithoutPeers(func() (err error) {
+		original, err = l.findOriginal(search)
+		return err
+	})
+	// If the store fails, any hold that was found is used, and otherwise the owners are asked, which need no store for an open one.
+	if miss := archive.FindMiss(err); miss != nil && (miss.IsFailing || miss.IsSlow) {
+		err = nil
+	} else if miss != nil {
+		err = miss.IgnoreFailure()
+	}
+	switch {
+	case l.handleReadError(operation, err):
+	case original != nil:
 		finishSearch(&wire.Response{Payment: original})
-	} else if !l.handleReadError(operation, err) {
+	default:
 		l.askAllOwners(operation, search, finishSearch)
 	}
 }
 
 // lookUpAnyPrefix serves a GET_PAYMENT with match_any_region.
 func (l *Leader) lookUpAnyPrefix(operation *call.Operation) {
-	if original, err := l.findOriginal(operation.Request); original != nil {
+	switch original, err := l.findOriginal(operation.Request); {
+	case l.handleReadError(operation, err):
+	case original != nil:
 		l.redirectOperation(operation, l.turn.GetPrefixRegion(original.Id))
-	} else if !l.handleReadError(operation, err) {
+	default:
 		l.askAllOwners(operation, operation.Request, func(response *wire.Response) { l.reply(operation, response) })
 	}
+}
+
+// replyWithFollowedHold reports whether it has answered a lookup of askAllOwners with a hold. Unlike findOutcome, it needs no archive
+// for an open one.
+func (l *Leader) replyWithFollowedHold(operation *call.Operation) bool {
+	if !followsHold(operation.Terms.GetFollowUp()) {
+		return false
+	}
+	var hold lookup.Hold
+	found, err := l.ledger.Index.FindHold([]byte(operation.Account), l.turn.Region, []byte(l.getStoredName(operation.PaymentId)), &hold)
+	if found = found && err == nil; found {
+		l.reply(operation, &wire.Response{Origin: uint32(hold.Origin), Timestamp: hold.Timestamp, Payment: l.reader.DescribePayment(&hold.Record)})
+	}
+	return found
 }
 
 func followsHold(operation wire.Operation) bool {
@@ -133,7 +164,7 @@ func isOriginal(payment *pb.Payment, search *wire.Request) bool {
 
 // findOriginal returns the write in this region's history that search stands for, or nil. Of several with match_any_region that is the
 // earliest, so that all regions direct follow-ups to the one that the feed does not call a duplicate. A write without the option has no
-// copies, so it comes first if search has its ID, and otherwise last.
+// copies, so it comes first if search has its ID, and otherwise last. With an archive.Miss, the result omits the prefixes that need the store.
 func (l *Leader) findOriginal(search *wire.Request) (original *pb.Payment, missErr error) {
 	getRank := func(payment *pb.Payment) int {
 		switch {
@@ -164,10 +195,7 @@ func (l *Leader) findOriginal(search *wire.Request) (original *pb.Payment, missE
 			original = payment
 		}
 	}
-	if missErr != nil {
-		return nil, missErr
-	}
-	return original, nil
+	return original, missErr
 }
 
 // askAllOwners looks up the name of search under each prefix, and calls done with the first original. Otherwise it passes a failure if
@@ -179,6 +207,9 @@ func (l *Leader) askAllOwners(operation *call.Operation, search *wire.Request, d
 	var failure, other *wire.Response
 	for region := range regionCount {
 		request := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: search.Account, PaymentId: l.replacePrefix(search.PaymentId, region)}
+		if followsHold(search.Terms.FollowUp) {
+			request.Terms = &wire.Terms{FollowUp: search.Terms.FollowUp}
+		}
 		l.callAccountShard(request, operation.Deadline, func(response *wire.Response) {
 			switch remainingCount--; {
 			case remainingCount < 0:

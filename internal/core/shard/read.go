@@ -119,7 +119,7 @@ func (l *Leader) servePaymentLookup(operation *call.Operation) {
 		return
 	}
 	l.group.Read(func() {
-		if !l.replyFromHistory(operation) && !l.participant.DeferLookup(operation) {
+		if !l.replyWithFollowedHold(operation) && !l.replyFromHistory(operation) && !l.participant.DeferLookup(operation) {
 			l.barrier.AwaitOwner(operation, operation.PaymentId, func() {
 				l.reply(operation, l.newNotFoundFailure(operation.PaymentId,
 					fmt.Sprintf("account %q has no payment %q", operation.Account, operation.PaymentId)))

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/node/server"
 )
@@ -275,4 +276,66 @@ func TestMatchAnyRegionNeedsClusterVersion6(t *testing.T) {
 	t.Parallel()
 	f := startAPIFixture(t, "us", "eu", func(s *scenario) { s.cluster.ClusterVersion = version.V5 })
 	require.Contains(t, f.executeMessage(regionUS, `deposit {account_id: "us.a" id: "@.in" amount: 1}`).GetError().GetMessage(), "match_any_region")
+}
+
+func TestFollowUpOfAnArchivedOpenHoldNeedsNoStore(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useRegions(2))
+	_, orderedName := ids.Split(f.mintOrderedID(regionUS))
+	names := []string{orderedName, "auth"}
+	for _, name := range names {
+		f.requireAnswer(regionUS, fmt.Sprintf(`create_hold {account_id: "us.payer" id: "@.%s" to: "us.payee" amount: 10}`, name), "us."+name)
+	}
+	f.archiveHistory()
+	f.failStores(storeDown, regionUS, regionEU)
+	f.restartReplicas() // That empties the caches.
+	for region := range f.regions {
+		for index, name := range names {
+			captureName := fmt.Sprint("bill-", region, "-", index)
+			f.requireAnswer(region, fmt.Sprintf(`capture_hold {account_id: "us.payer" id: "@.%s" hold_id: "@.%s" amount: 1 keep_open: true}`, captureName, name), "us."+captureName)
+		}
+	}
+}
+
+func TestEveryPayerOfADuplicateTransactionHasDuplicateOf(t *testing.T) {
+	f := startRetirementFixture(t)
+	const text = `create_transaction {id: "@.split" legs {from: "sa.a" to: "sa.b" amount: 1} legs {from: "us.c" to: "sa.b" amount: 2}}`
+	for region, name := range []string{"us", "eu"} {
+		f.confirmWrites(region, fmt.Sprintf(`deposit {account_id: "sa.a" id: "%s.funds" amount: 9}`, name), fmt.Sprintf(`deposit {account_id: "us.c" id: "%s.funds" amount: 9}`, name))
+	}
+	f.changeIsolationOfEU(1)
+	f.requireAnswer(regionUS, text, "us.split")
+	f.runFor(100 * time.Millisecond)
+	f.requireAnswer(regionEU, text, "eu.split")
+	f.changeIsolationOfEU(-1)
+	for _, payerID := range []string{"sa.a", "us.c"} {
+		for id, expected := range map[string]string{"us.split": "", "eu.split": "us.split"} {
+			payment := f.executeOperation(regionSA, fmt.Sprintf(`get_payment {account_id: %q payment_id: %q}`, payerID, id)).GetPayment()
+			require.Equal(t, []string{id, expected}, []string{payment.GetId(), payment.GetDuplicateOf()}, payerID)
+		}
+		entries := executeRead(f.apiFixture, regionSA, &pb.GetStatementRequest{AccountId: payerID},
+			(*server.Converter).ConvertGetStatement, (*server.Converter).RenderStatement).Entries
+		require.Equal(t, "us.split", entries[len(entries)-1].GetDuplicateOf(), payerID)
+	}
+	require.Equal(t, []string{"eu.split us.split"}, f.listDuplicates(regionSA))
+}
+
+// Balances agree before the backfill has brought the IDs.
+func TestRepeatThatCrossesDuringTheBackfillIsListed(t *testing.T) {
+	f := startRetirementFixture(t)
+	f.changeIsolationOfEU(1)
+	f.requireAnswer(regionEU, schemeDeposit, "eu.in")
+	for range 20 {
+		f.confirmWrites(regionEU, fmt.Sprintf(`deposit {account_id: "sa.b" id: %q amount: 1}`, f.mintOrderedID(regionEU)))
+	}
+	f.runFor(time.Second)
+	(&regionLoss{restoreWorkload: restoreWorkload{s: f.simulation, region: regionEU}}).changeIsolation(-1)
+	history := &f.regions[regionUS].servers[0].process.host.GetLedger(0).History
+	f.runUntil(convergenceLimit, func() bool { return history.GetMissingHistory(regionEU).Size > 0 })
+	require.Positive(t, history.GetMissingHistory(regionEU).Size)
+	f.requireAnswer(regionUS, schemeDeposit, "us.in")
+	f.runFor(convergenceLimit)
+	for region := range f.regions {
+		require.Equal(t, []string{"us.in eu.in"}, f.listDuplicates(region))
+	}
 }

@@ -11,7 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
-// Copy is a confirmed write or a tombstone with MatchAnyRegion.
+// Copy is a confirmed write, a payer's part of one, or a tombstone, with MatchAnyRegion.
 type Copy struct {
 	postings.Record
 	// Region is that of the ID's prefix.
@@ -39,7 +39,7 @@ func (x *Index) newCopy(record *postings.Record, link postings.Link) (_ Copy, is
 	if err := result.UnwrapRecorded(); err != nil {
 		return result, false, err
 	}
-	if !result.MatchAnyRegion || result.IsDelivered() || result.IsPartial() || result.IsRestatement() || result.IsRefused() && !result.IsTombstone() {
+	if !result.MatchAnyRegion || result.Kind == postings.KindCredit || result.IsPartial() || result.IsRestatement() || result.IsRefused() && !result.IsTombstone() {
 		return result, false, nil
 	}
 	if result.Role == postings.RoleCompletion {
@@ -73,7 +73,7 @@ func (x *Index) listCopies(own *Copy) (copies []Copy, missErr error) {
 			if err != nil {
 				return err
 			}
-			if isCopy && other.Origin == origin && other.PaymentName.IsEqual(name) && bytes.Equal(other.AccountID, own.AccountID) &&
+			if isCopy && other.Origin == origin && other.PaymentName.IsEqual(name) && bytes.Equal(other.AccountID, own.AccountID) && other.IsDelivered() == own.IsDelivered() &&
 				(own.IsRefused() || other.IsRefused() || other.IsRepeatedBy(&own.Posting)) {
 				copies = append(copies, other)
 			}
@@ -105,7 +105,7 @@ func (x *Index) listCopies(own *Copy) (copies []Copy, missErr error) {
 // The error may be an archive.Miss.
 func (x *Index) ListNewDuplicates(record *postings.Record, link postings.Link) (duplicates []Duplicate, _ error) {
 	own, isCopy, err := x.newCopy(record, link)
-	if !isCopy {
+	if !isCopy || own.IsDelivered() { // The first payer's part stands for a transaction.
 		return nil, err
 	}
 	copies, err := x.listCopies(&own)
