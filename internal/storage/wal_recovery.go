@@ -92,6 +92,9 @@ func (w *WAL) recoverState(o WALOptions) (map[uint32][][]byte, error) {
 		if err := loaded.prepareForWriting(w.fs, contents[index], w.sequence); err != nil {
 			return nil, err
 		}
+		if err := loaded.rewriteFrame(frames[w.sequence]); err != nil {
+			return nil, err
+		}
 	}
 	// The manifest must be durable before the segments that it omits are removed.
 	if err := w.fs.SyncDirectory(); err != nil {
@@ -199,6 +202,17 @@ func (w *WAL) replayFrames(frames map[uint64]frame) (map[uint32][][]byte, error)
 		w.trackRecord(key, true, len(records[key][0]), found.start.sequence)
 	}
 	return records, nil
+}
+
+// rewriteFrame stores last again if it is in s. After a failed sync, a cache returns a frame that the disk lacks, and later syncs succeed
+// without it. The WAL stops at that failure, so only its last frame can be in that state.
+func (s *segment) rewriteFrame(last frame) error {
+	if len(last.blocks) == 0 || s.lastSequence != last.sequence {
+		return nil
+	}
+	blocks := allocateAligned(len(last.blocks))
+	copy(blocks, last.blocks)
+	return writeDurably(s.file, blocks, last.endOffset-int64(len(blocks)))
 }
 
 // prepareForWriting opens the segment and durably writes filler over every block that claims a sequence above lastSequence.

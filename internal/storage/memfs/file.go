@@ -2,6 +2,7 @@ package memfs
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/bits"
 	"math/rand/v2"
@@ -19,6 +20,8 @@ var zeroSector [sectorSize]byte
 type inode struct {
 	data     []byte
 	unsynced []undoRecord
+	// unwritten has, by offset, what the disk has of each sector whose write a failed sync has dropped.
+	unwritten map[int][]byte
 }
 
 type undoRecord struct {
@@ -44,6 +47,42 @@ func (n *inode) write(data []byte, start int) {
 	n.unsynced = append(n.unsynced, undoRecord{start: start, end: end, oldSize: len(n.data), oldData: n.copyRange(start, end)})
 	n.resize(max(end, len(n.data)))
 	copy(n.data[start:], data)
+}
+
+// dropWrites marks the unsynced writes as clean without storing them, as Linux does after a failed fsync.
+func (n *inode) dropWrites() {
+	stored := slices.Clone(n.data)
+	for _, undo := range slices.Backward(n.unsynced) {
+		if start := min(undo.start, len(stored)); !undo.isTruncation {
+			clear(stored[start:min(undo.end, len(stored))])
+			copy(stored[start:], undo.oldData)
+		}
+	}
+	if n.unwritten == nil {
+		n.unwritten = map[int][]byte{}
+	}
+	n.visitUnsyncedSectors(func(offset int) {
+		if _, isUnwritten := n.unwritten[offset]; !isUnwritten && offset < len(stored) {
+			n.unwritten[offset] = stored[offset:min(offset+sectorSize, len(stored))]
+		}
+	})
+	n.unsynced = nil
+}
+
+func (n *inode) visitUnsyncedSectors(visit func(offset int)) {
+	for _, undo := range n.unsynced {
+		for offset := undo.start - undo.start%sectorSize; offset < undo.end; offset += sectorSize {
+			visit(offset)
+		}
+	}
+}
+
+// evictCache makes the reads of dropped writes return what the disk has.
+func (n *inode) evictCache() {
+	for offset, stored := range n.unwritten {
+		copy(n.data[min(offset, len(n.data)):], stored)
+	}
+	n.unwritten = nil
 }
 
 func (n *inode) truncate(size int) {
@@ -82,6 +121,7 @@ func (n *inode) crash(random *rand.Rand) {
 		}
 	}
 	n.unsynced = nil
+	n.evictCache()
 }
 
 type file struct {
@@ -146,7 +186,13 @@ func (f *file) PunchHole(offset, length int64) error {
 
 func (f *file) Sync() error {
 	if err := f.checkModification(0); err != nil {
+		if f.fs.DropsUnsyncedWrites && errors.Is(err, ErrInjected) {
+			f.node.dropWrites()
+		}
 		return err
+	}
+	if len(f.node.unwritten) > 0 {
+		f.node.visitUnsyncedSectors(func(offset int) { delete(f.node.unwritten, offset) })
 	}
 	f.node.unsynced = nil
 	return nil

@@ -18,6 +18,10 @@ var ErrInjected = errors.New("injected I/O error")
 
 // FS is an in-memory storage.FS.
 type FS struct {
+	// DropsUnsyncedWrites makes an injected error of a sync drop the file's unsynced writes. Later syncs succeed without them, and reads
+	// return them until the next Crash.
+	DropsUnsyncedWrites bool
+
 	entries        map[string]*inode
 	durableEntries map[string]*inode
 	unsynced       []directoryChange
