@@ -51,6 +51,11 @@ type connection struct {
 	// readLimit is the number of bytes that reader may still take.
 	readLimit     int64
 	fullReadCount int
+	// readErr is that of the last read. The parsers of net/http can report the truncated input as malformed instead.
+	readErr error
+	// rawHeader gets what reader takes while isRecordingHeader is set.
+	rawHeader         []byte
+	isRecordingHeader bool
 
 	mutex sync.Mutex
 	// changed is signaled when a request ends, when output leaves, and when the connection closes.
@@ -103,11 +108,7 @@ func (c *connection) startServing() bool {
 
 func (c *connection) serve() {
 	defer c.closeSocket()
-	defer func() {
-		if failure := recover(); failure != nil {
-			c.server.logger.Error("a client's request caused a panic", "panic", failure, "stack", string(debug.Stack()))
-		}
-	}()
+	defer c.closeAfterPanic()
 	isHTTP2 := c.endpoint.IsGRPC
 	if c.endpoint.tlsConfig != nil {
 		meter := &handshakeMeter{socket: &c.socket}
@@ -137,6 +138,21 @@ func (c *connection) serve() {
 	}
 }
 
+// closeAfterPanic must be deferred. It limits a panic to the connection, so whatever can panic under c.mutex must defer the unlock.
+func (c *connection) closeAfterPanic() {
+	if failure := recover(); failure != nil {
+		c.server.logger.Error("a client's request caused a panic", "panic", failure, "stack", string(debug.Stack()))
+		c.closeSocket()
+	}
+}
+
+// runLocked calls work under c.mutex.
+func (c *connection) runLocked(work func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	work()
+}
+
 // Read is the source of c.reader.
 func (c *connection) Read(buffer []byte) (int, error) {
 	if c.readLimit <= 0 {
@@ -147,7 +163,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		runtime.Gosched()
 	}
 	size, err := c.stream.Read(buffer[:min(int64(len(buffer)), c.readLimit)])
-	c.readLimit -= int64(size)
+	if c.readLimit, c.readErr = c.readLimit-int64(size), err; c.isRecordingHeader {
+		c.rawHeader = append(c.rawHeader, buffer[:size]...)
+	}
 	if size == len(buffer) && size <= readBufferSize {
 		c.fullReadCount++
 	}
@@ -158,8 +176,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 // openRequestLocked returns a request for c.header.
 func (c *connection) openRequestLocked(method, target string) *Request {
 	c.openCount++
-	c.addHeldSizeLocked(requestCharge + len(target))
-	return &Request{Method: method, Target: target, connection: c, charge: requestCharge + len(target)}
+	request := &Request{Method: method, Target: target, connection: c}
+	request.addChargeLocked(request.getBaseCharge())
+	return request
 }
 
 func (c *connection) addHeldSizeLocked(change int) {
@@ -201,6 +220,7 @@ func (c *connection) waitForClientLocked() {
 
 // flushOutput is called only by the responder.
 func (c *connection) flushOutput() {
+	defer c.closeAfterPanic()
 	c.mutex.Lock()
 	output := c.output
 	c.output, c.flushingSize = nil, len(*output)
@@ -296,12 +316,13 @@ func (c *connection) isIdleFor(duration time.Duration) bool {
 }
 
 func (c *connection) enforceTimeouts() {
+	defer c.closeAfterPanic()
 	c.mutex.Lock()
 	isLate := c.readTimeout > 0 && c.server.hasElapsed(c.readStart, c.readTimeout)
 	if isLate {
 		c.interruptReadLocked()
 	}
-	mustClose := isLate && !c.isServing || c.socket.overflowSize > 0 && c.server.hasElapsed(c.socket.progressTime, stallTimeout)
+	mustClose := isLate && !c.isServing || c.socket.isStalledLocked()
 	http2 := c.http2
 	c.mutex.Unlock()
 	switch {

@@ -196,8 +196,12 @@ func (f *fixture) dialHTTP2At(endpointIndex int, settings ...http2.Setting) *fra
 	return c
 }
 
+func encodeRequestHeader(path string) []byte {
+	return appendFields(nil, []Field{{":method", "POST"}, {":scheme", "http"}, {":path", path}})
+}
+
 func (c *frameClient) openStream(path string, isLast bool, fields ...string) (streamID uint32) {
-	block := appendField(appendField(nil, ":method", "POST"), ":path", path)
+	block := encodeRequestHeader(path)
 	for index := 0; index < len(fields); index += 2 {
 		block = appendField(block, fields[index], fields[index+1])
 	}

@@ -1,15 +1,15 @@
 package httpio
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
+	"os"
 	"runtime"
 	"strconv"
 	"strings"
-
-	"golang.org/x/net/http/httpguts"
 )
 
 const (
@@ -17,6 +17,8 @@ const (
 	minBusyConnectionCount = 1 << 10
 	// maxRunnableRequests limits the requests that have been read and wait in the run queue to be parsed.
 	maxRunnableRequests = 64
+	// minBodyReadSize is the least room for a read of a body, unless less is missing.
+	minBodyReadSize = 512
 	// maxSkippedBodySize is the largest unwanted body that is read to keep its connection open.
 	maxSkippedBodySize = 256 << 10
 )
@@ -30,9 +32,11 @@ func (e *endpoint) isBusy() bool { return e.connectionCount.Load() >= minBusyCon
 // wait counts toward its timeout (journal/retry-storms.md).
 func (c *connection) yieldIfBusy() {
 	if c.endpoint.isBusy() {
+		c.setReadTimeout(0) // The client is not at fault for this wait.
 		c.server.runnable <- struct{}{}
 		runtime.Gosched()
 		<-c.server.runnable
+		c.setReadTimeout(headerTimeout)
 	}
 }
 
@@ -46,12 +50,9 @@ func (c *connection) serveHTTP1() (expectsInput bool) {
 			return err == nil
 		}
 		c.yieldIfBusy()
-		source, err := http.ReadRequest(c.reader)
-		if err != nil && c.readLimit <= 0 {
-			c.rejectHTTP1(http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("the request's header exceeds the limit of %d bytes", MaxHeaderSize))
-			return true
-		} else if err != nil || source.ProtoMajor != 1 || !c.adoptHeader(source.Header) {
-			c.rejectHTTP1(http.StatusBadRequest, fmt.Sprintf("expected a well-formed HTTP/1.1 request header within %v", headerTimeout))
+		source, err := c.readHTTP1Header()
+		if err != nil {
+			c.rejectHTTP1Header()
 			return true
 		}
 		c.readLimit = math.MaxInt64
@@ -63,6 +64,18 @@ func (c *connection) serveHTTP1() (expectsInput bool) {
 	}
 }
 
+// rejectHTTP1Header answers a header that has not arrived whole with a retryable status, since an earlier attempt may have been executed.
+func (c *connection) rejectHTTP1Header() {
+	switch {
+	case c.readLimit <= 0:
+		c.rejectHTTP1(http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("the request's header exceeds the limit of %d bytes", MaxHeaderSize))
+	case c.readErr != nil:
+		c.rejectHTTP1(http.StatusServiceUnavailable, fmt.Sprintf("the request's header has not arrived whole within %v; retry with the same ID", headerTimeout))
+	default:
+		c.rejectHTTP1(http.StatusBadRequest, "expected a well-formed HTTP/1.1 request header, with Host and at most one of Content-Length and Transfer-Encoding")
+	}
+}
+
 // waitForRequestLine skips the empty lines that some clients send after a body (RFC 9112, section 2.2).
 func (c *connection) waitForRequestLine() error {
 	for {
@@ -71,19 +84,6 @@ func (c *connection) waitForRequestLine() error {
 		}
 		_, _ = c.reader.Discard(1) // The byte is buffered.
 	}
-}
-
-// adoptHeader rejects a name with a space, which a proxy may have read differently.
-func (c *connection) adoptHeader(source http.Header) bool {
-	for name, values := range source {
-		if !httpguts.ValidHeaderFieldName(name) {
-			return false
-		}
-		for _, value := range values {
-			c.header.add(name, value)
-		}
-	}
-	return true
 }
 
 // finishHTTP1Request waits until request, which may be nil, has ended. It reports whether another can follow.
@@ -159,23 +159,32 @@ func (c *connection) readHTTP1Body(request *Request, source *http.Request, expec
 	if size < 0 {
 		size = int64(request.MaxBodySize)
 	}
-	c.mutex.Lock()
 	if expectsContinue {
-		output := c.getOutputLocked()
-		*output = append(*output, "HTTP/1.1 100 Continue\r\n\r\n"...)
+		c.runLocked(func() {
+			output := c.getOutputLocked()
+			*output = append(*output, "HTTP/1.1 100 Continue\r\n\r\n"...)
+		})
 	}
-	request.charge += int(size)
-	c.addHeldSizeLocked(int(size))
-	c.mutex.Unlock()
-	body, err = io.ReadAll(io.LimitReader(source.Body, size+1))
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	request.charge -= int(size)
-	c.addHeldSizeLocked(-int(size))
-	if len(body) > request.MaxBodySize {
-		return body, ErrBodyTooLarge
+	// The charge grows with the bytes that have arrived. One more byte than size shows the end of the body, or its excess.
+	var input heldBuffer
+	defer c.runLocked(func() { input.discard(c) })
+	for err == nil && len(input.data) <= request.MaxBodySize {
+		c.runLocked(func() { input.reserve(c, min(minBodyReadSize, int(size)+1-len(input.data)), int(size)+1) })
+		var count int
+		count, err = source.Body.Read(input.data[len(input.data):cap(input.data)])
+		input.data = input.data[:len(input.data)+count]
 	}
-	return body, err
+	switch {
+	case len(input.data) > request.MaxBodySize:
+		return input.data, ErrBodyTooLarge
+	case errors.Is(err, io.EOF):
+		return input.data, nil
+	case errors.Is(c.readErr, os.ErrDeadlineExceeded):
+		return nil, ErrBodyTimeout
+	case c.readErr != nil:
+		return nil, ErrCanceled
+	}
+	return nil, err
 }
 
 // rejectHTTP1 answers input that is no request.

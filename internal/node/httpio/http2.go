@@ -8,9 +8,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strings"
 
-	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 )
@@ -41,6 +39,8 @@ type http2Connection struct {
 	// streams holds the requests that can still send or receive a frame.
 	streams      map[uint32]*Request
 	lastStreamID uint32
+	// lastResetID is the highest stream that the node has reset. The client may have sent frames for it, or a lower one, before it knew.
+	lastResetID uint32
 	// blocked lists the requests with an unsentBody, in the order in which they get the connection's window.
 	blocked                                     []*Request
 	sendWindow, receiveWindow, streamSendWindow int
@@ -48,14 +48,8 @@ type http2Connection struct {
 	ping                                        deferredPing
 	// The payload of a ping of ProbeClient is its number, from 1.
 	sentPingCount, answeredPingNumber uint64
-}
-
-// headerBlock is the state of the header that is being decoded.
-type headerBlock struct {
-	method, target string
-	// size is counted as for SETTINGS_MAX_HEADER_LIST_SIZE.
-	size        int
-	isMalformed bool
+	// hasWaitingProbe means that a ProbeClient needs the next ping.
+	hasWaitingProbe bool
 }
 
 // serveHTTP2 cancels the open requests when it returns.
@@ -97,13 +91,16 @@ func (h *http2Connection) readFrames() error {
 		} else if err != nil {
 			return err
 		}
+		if h.isForIdleStream(frame.Header()) {
+			return http2.ConnectionError(http2.ErrCodeProtocol)
+		}
 		switch frame := frame.(type) {
 		case *http2.HeadersFrame:
 			err = h.receiveHeaders(frame)
 		case *http2.DataFrame:
-			err = h.receiveData(frame.StreamID, frame.Data(), int(frame.Length), frame.StreamEnded())
+			h.receiveData(frame.StreamID, frame.Data(), int(frame.Length), frame.StreamEnded())
 		case *http2.RSTStreamFrame:
-			h.cancelStream(frame.StreamID, false)
+			h.cancelStream(frame.StreamID, http2.ErrCodeNo)
 		default:
 			err = h.receiveControlFrame(frame)
 		}
@@ -111,6 +108,12 @@ func (h *http2Connection) readFrames() error {
 			return err
 		}
 	}
+}
+
+// isForIdleStream reports whether a frame needs a stream that the client has not opened. Only this goroutine changes lastStreamID.
+func (h *http2Connection) isForIdleStream(frame http2.FrameHeader) bool {
+	needsStream := frame.Type == http2.FrameData || frame.Type == http2.FrameRSTStream || frame.Type == http2.FrameWindowUpdate && frame.StreamID != 0
+	return needsStream && (frame.StreamID > h.lastStreamID || frame.StreamID%2 == 0)
 }
 
 func (h *http2Connection) receiveControlFrame(frame http2.Frame) error {
@@ -123,6 +126,7 @@ func (h *http2Connection) receiveControlFrame(frame http2.Frame) error {
 			h.receivePingLocked(frame.Data)
 		} else if number := binary.BigEndian.Uint64(frame.Data[:]); number <= h.sentPingCount {
 			h.answeredPingNumber = max(h.answeredPingNumber, number)
+			h.sendProbePingLocked()
 		}
 	case *http2.WindowUpdateFrame:
 		window := &h.sendWindow
@@ -140,6 +144,10 @@ func (h *http2Connection) receiveControlFrame(frame http2.Frame) error {
 			return nil
 		}
 		return h.applySettingsLocked(frame)
+	case *http2.PriorityFrame:
+		if frame.StreamDep == frame.StreamID {
+			return http2.ConnectionError(http2.ErrCodeProtocol)
+		}
 	case *http2.PushPromiseFrame:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
@@ -166,20 +174,6 @@ func (h *http2Connection) applySettingsLocked(frame *http2.SettingsFrame) error 
 		h.sendBlockedLocked()
 	}
 	return nil
-}
-
-func (h *http2Connection) addField(field hpack.HeaderField) {
-	block := &h.block
-	block.size += int(field.Size())
-	switch {
-	case block.size > MaxHeaderSize:
-	case field.Name == ":method":
-		block.method, block.isMalformed = field.Value, block.isMalformed || block.method != ""
-	case field.Name == ":path":
-		block.target, block.isMalformed = field.Value, block.isMalformed || block.target != ""
-	case !field.IsPseudo():
-		h.header.add(field.Name, field.Value)
-	}
 }
 
 // decodeHeader reads the continuations of first, whose order the framer checks.
@@ -217,12 +211,11 @@ func (h *http2Connection) receiveHeaders(frame *http2.HeadersFrame) error {
 	if err := h.decodeHeader(frame); err != nil {
 		return err
 	}
-	if streamID%2 == 0 {
+	if streamID%2 == 0 || frame.Priority.StreamDep == streamID {
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
-	// Only this goroutine changes lastStreamID.
 	if streamID <= h.lastStreamID {
-		return h.receiveData(streamID, nil, 0, isLast) // The fields of a trailer are ignored.
+		return h.receiveTrailer(streamID, isLast)
 	}
 	request := h.openStream(streamID, isLast)
 	if request == nil {
@@ -236,20 +229,40 @@ func (h *http2Connection) receiveHeaders(frame *http2.HeadersFrame) error {
 	if call == nil {
 		return nil
 	}
-	h.mutex.Lock()
-	if !request.isEnded {
-		request.call, request.awaitsBody, request.waitStart = call, !request.IsStreamed && !isLast, h.server.getUptime()
-		if request.awaitsBody && request.expectsContinue() {
-			h.sendHeaderLocked(request, nil, []Field{{":status", "100"}}, 0)
-		}
-		if request.IsStreamed {
-			request.charge += streamCharge
-			h.addHeldSizeLocked(streamCharge)
-		}
-	}
-	h.mutex.Unlock()
+	h.runLocked(func() { h.attachCallLocked(request, call) })
 	if isLast && !request.IsStreamed {
 		call.HandleBody(nil, nil)
+	}
+	return nil
+}
+
+func (h *http2Connection) attachCallLocked(request *Request, call Call) {
+	if request.isEnded {
+		return
+	}
+	request.call, request.awaitsBody, request.waitStart = call, !request.IsStreamed && !request.isInputClosed, h.server.getUptime()
+	if request.awaitsBody && request.expectsContinue() {
+		h.sendHeaderLocked(request, nil, []Field{{":status", "100"}}, 0)
+	}
+	if request.IsStreamed {
+		request.addChargeLocked(streamCharge)
+	}
+}
+
+// receiveTrailer takes a header block for a stream that is not idle, and ignores its fields.
+func (h *http2Connection) receiveTrailer(streamID uint32, isLast bool) error {
+	var isOpen, mayBeReset bool
+	h.runLocked(func() {
+		request := h.streams[streamID]
+		isOpen, mayBeReset = request != nil && !request.isInputClosed, streamID <= h.lastResetID
+	})
+	switch {
+	case isOpen && h.block.isValidTrailer(isLast):
+		h.receiveData(streamID, nil, 0, true)
+	case isOpen:
+		h.cancelStream(streamID, http2.ErrCodeProtocol)
+	case !mayBeReset:
+		return http2.ConnectionError(http2.ErrCodeStreamClosed)
 	}
 	return nil
 }
@@ -264,11 +277,12 @@ func (h *http2Connection) openStream(streamID uint32, isInputClosed bool) *Reque
 	switch {
 	case h.isShuttingDown || len(h.streams) >= h.server.limits.StreamsPerConnection:
 		h.sendResetLocked(streamID, http2.ErrCodeRefusedStream)
-	case block.size <= MaxHeaderSize && (block.isMalformed || !httpguts.ValidHeaderFieldName(block.method) || !strings.HasPrefix(block.target, "/")):
+	case block.size <= MaxHeaderSize && !block.isValidRequest(isInputClosed):
 		h.sendResetLocked(streamID, http2.ErrCodeProtocol)
 	default:
 		request := h.openRequestLocked(block.method, block.target)
 		request.streamID, request.isInputClosed = streamID, isInputClosed
+		request.missingSize, request.hasContentLength = block.contentLength, block.hasContentLength
 		request.sendWindow, request.receiveWindow = h.streamSendWindow, streamWindowSize
 		h.streams[streamID] = request
 		return request
@@ -277,8 +291,25 @@ func (h *http2Connection) openStream(streamID uint32, isInputClosed bool) *Reque
 }
 
 // receiveData handles a part of a body. chargedSize includes the padding.
-func (h *http2Connection) receiveData(streamID uint32, data []byte, chargedSize int, isLast bool) error {
-	h.mutex.Lock()
+func (h *http2Connection) receiveData(streamID uint32, data []byte, chargedSize int, isLast bool) {
+	var violation http2.ErrCode
+	var call Call
+	var err error
+	h.runLocked(func() {
+		var request *Request
+		if request, violation = h.admitDataLocked(streamID, len(data), chargedSize, isLast); request != nil {
+			call, data, err = h.storeDataLocked(request, data)
+		}
+	})
+	if violation != http2.ErrCodeNo {
+		h.cancelStream(streamID, violation)
+	} else if call != nil {
+		call.HandleBody(data, err)
+	}
+}
+
+// admitDataLocked returns the request that takes a DATA frame, if any, or else the error of an open stream.
+func (h *http2Connection) admitDataLocked(streamID uint32, size, chargedSize int, isLast bool) (*Request, http2.ErrCode) {
 	// The limit on heldSize bounds the connection's input, so its window never closes.
 	if h.receiveWindow -= chargedSize; h.receiveWindow < connectionWindowSize/2 {
 		h.sendWindowUpdateLocked(0, connectionWindowSize-h.receiveWindow)
@@ -286,50 +317,52 @@ func (h *http2Connection) receiveData(streamID uint32, data []byte, chargedSize 
 	}
 	request := h.streams[streamID]
 	if request == nil {
-		h.mutex.Unlock()
-		return nil
+		if streamID > h.lastResetID {
+			h.sendResetLocked(streamID, http2.ErrCodeStreamClosed)
+		}
+		return nil, http2.ErrCodeNo
 	}
-	if request.receiveWindow -= chargedSize; request.isInputClosed || request.receiveWindow < 0 {
-		h.mutex.Unlock()
-		h.cancelStream(streamID, true)
-		return nil
+	request.receiveWindow, request.missingSize = request.receiveWindow-chargedSize, request.missingSize-int64(size)
+	switch {
+	case request.isInputClosed:
+		return nil, http2.ErrCodeStreamClosed
+	case request.receiveWindow < 0:
+		return nil, http2.ErrCodeFlowControl
+	// After a whole response, a client may end its body early.
+	case request.hasContentLength && !request.isLingering && (request.missingSize < 0 || isLast && request.missingSize > 0):
+		return nil, http2.ErrCodeProtocol
 	}
 	if request.isInputClosed = isLast; request.isLingering && isLast {
 		h.removeStreamLocked(request, false)
 	} else if request.isLingering {
 		h.extendWindowLocked(request)
 	}
+	return request, http2.ErrCodeNo
+}
+
+// storeDataLocked returns the arguments of HandleBody, with its Call if that is due.
+func (h *http2Connection) storeDataLocked(request *Request, data []byte) (call Call, body []byte, err error) {
 	// A body in one frame is not copied.
-	if (request.awaitsBody || request.IsStreamed && !request.isEnded) && (request.IsStreamed || !isLast || len(request.input) > 0) {
+	if (request.awaitsBody || request.IsStreamed && !request.isEnded) && (request.IsStreamed || !request.isInputClosed || len(request.input.data) > 0) {
 		h.appendInputLocked(request, data)
-		data = request.input
+		data = request.input.data
 	}
-	var err error
 	if len(data) > request.MaxBodySize {
 		err = ErrBodyTooLarge
 	}
-	var call Call
-	if request.awaitsBody && (isLast || err != nil) {
+	if request.awaitsBody && (request.isInputClosed || err != nil) {
 		call = request.takeBodyCallLocked()
 	}
-	h.mutex.Unlock()
-	if call != nil {
-		call.HandleBody(data, err)
-	}
-	return nil
+	return call, data, err
 }
 
 func (h *http2Connection) appendInputLocked(request *Request, data []byte) {
-	if len(request.input)+len(data) > cap(request.input) {
-		request.input = slices.Grow(request.input, len(request.input)+len(data))
-	}
-	request.input = append(request.input, data...)
-	h.addHeldSizeLocked(len(data))
 	if !request.IsStreamed {
 		request.neededSize = request.MaxBodySize + 1
 	}
+	request.input.appendBytes(h.connection, data, max(request.neededSize, streamWindowSize))
 	h.extendWindowLocked(request)
-	if request.inputChanged != nil && (len(request.input) >= request.neededSize || request.isInputClosed) {
+	if request.inputChanged != nil && (len(request.input.data) >= request.neededSize || request.isInputClosed) {
 		request.inputChanged.Signal()
 	}
 }
@@ -346,27 +379,29 @@ func (h *http2Connection) extendWindowLocked(request *Request) {
 	if request.receiveWindow >= streamWindowSize/2 || request.isInputClosed || request.isCanceled {
 		return
 	}
-	allowedSize := len(request.input) + request.receiveWindow
+	allowedSize := len(request.input.data) + request.receiveWindow
 	if increment := max(streamWindowSize, request.neededSize) - allowedSize; increment >= streamWindowSize/4 || request.neededSize > allowedSize {
 		request.receiveWindow += increment
 		h.sendWindowUpdateLocked(request.streamID, increment)
 	}
 }
 
-// cancelStream closes a stream before its response is complete.
-func (h *http2Connection) cancelStream(streamID uint32, sendsReset bool) {
-	h.mutex.Lock()
-	request := h.streams[streamID]
-	if request == nil {
-		h.mutex.Unlock()
-		return
-	}
-	if sendsReset {
-		h.sendResetLocked(streamID, http2.ErrCodeCancel)
-	}
-	awaitsBody, call := request.awaitsBody, request.takeBodyCallLocked()
-	h.discardStreamLocked(request)
-	h.mutex.Unlock()
+// cancelStream closes a stream before its response is complete. It sends a reset unless code is http2.ErrCodeNo.
+func (h *http2Connection) cancelStream(streamID uint32, code http2.ErrCode) {
+	var awaitsBody bool
+	var call Call
+	h.runLocked(func() {
+		request := h.streams[streamID]
+		if request == nil {
+			return
+		}
+		if code != http2.ErrCodeNo {
+			h.sendResetLocked(streamID, code)
+		}
+		awaitsBody = request.awaitsBody // takeBodyCallLocked clears it.
+		call = request.takeBodyCallLocked()
+		h.discardStreamLocked(request)
+	})
 	if awaitsBody {
 		call.HandleBody(nil, ErrCanceled)
 	} else if call != nil {
@@ -379,14 +414,24 @@ func (h *http2Connection) cancelStreams() {
 	streamIDs := slices.Collect(maps.Keys(h.streams))
 	h.mutex.Unlock()
 	for _, streamID := range streamIDs {
-		h.cancelStream(streamID, false)
+		h.cancelStream(streamID, http2.ErrCodeNo)
 	}
 }
 
 func (h *http2Connection) enforceTimeouts() {
-	var lateCalls []Call
-	var stalledIDs []uint32
+	lateCalls, stalledIDs := h.scanStreams()
+	for _, call := range lateCalls {
+		call.HandleBody(nil, ErrBodyTimeout)
+	}
+	for _, streamID := range stalledIDs {
+		h.cancelStream(streamID, http2.ErrCodeCancel)
+	}
+}
+
+// scanStreams returns the calls whose body is late, and the streams whose client has stopped reading.
+func (h *http2Connection) scanStreams() (lateCalls []Call, stalledIDs []uint32) {
 	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	if h.ping.isPending && h.server.hasElapsed(h.ping.receiveTime, maxPingDelay) {
 		h.sendDeferredPingLocked()
 	}
@@ -400,11 +445,5 @@ func (h *http2Connection) enforceTimeouts() {
 			h.removeStreamLocked(request, true)
 		}
 	}
-	h.mutex.Unlock()
-	for _, call := range lateCalls {
-		call.HandleBody(nil, ErrBodyTimeout)
-	}
-	for _, streamID := range stalledIDs {
-		h.cancelStream(streamID, true)
-	}
+	return lateCalls, stalledIDs
 }

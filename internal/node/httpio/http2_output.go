@@ -2,6 +2,7 @@ package httpio
 
 import (
 	"encoding/binary"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -45,6 +46,7 @@ func (h *http2Connection) sendWindowUpdateLocked(streamID uint32, increment int)
 }
 
 func (h *http2Connection) sendResetLocked(streamID uint32, code http2.ErrCode) {
+	h.lastResetID = max(h.lastResetID, streamID)
 	h.sendFrameLocked(http2.FrameRSTStream, 0, streamID, binary.BigEndian.AppendUint32(make([]byte, 0, 4), uint32(code)))
 }
 
@@ -129,10 +131,21 @@ func (h *http2Connection) sendLocked(request *Request, part *Response) {
 		if body = h.sendBodyLocked(request, body, part.Trailer, part.IsLast); len(body) == 0 {
 			return
 		}
-		request.isBlocked, request.waitStart, h.blocked = true, h.server.getUptime(), append(h.blocked, request)
+		h.setBlockedLocked(request, true)
+		request.waitStart, h.blocked = h.server.getUptime(), append(h.blocked, request)
 	}
-	request.unsentBody, request.unsentTrailer = append(request.unsentBody, body...), slices.Clone(part.Trailer)
-	h.addHeldSizeLocked(len(body))
+	request.unsentBody.appendBytes(h.connection, body, math.MaxInt)
+	request.unsentTrailer = slices.Clone(part.Trailer)
+}
+
+// setBlockedLocked charges a blocked stream, which can outlive its request.
+func (h *http2Connection) setBlockedLocked(request *Request, isBlocked bool) {
+	if isBlocked && !request.isBlocked {
+		h.addHeldSizeLocked(request.getBaseCharge())
+	} else if !isBlocked && request.isBlocked {
+		h.addHeldSizeLocked(-request.getBaseCharge())
+	}
+	request.isBlocked = isBlocked
 }
 
 // sendBodyLocked returns the part of body that flow control holds back. If there is none and isLast, it closes the stream.
@@ -171,12 +184,12 @@ func (h *http2Connection) sendBlockedLocked() {
 		if request.isCanceled {
 			continue
 		}
-		rest := h.sendBodyLocked(request, request.unsentBody, request.unsentTrailer, request.isEnded)
-		if sentSize := len(request.unsentBody) - len(rest); sentSize > 0 {
-			h.addHeldSizeLocked(-sentSize)
+		rest := h.sendBodyLocked(request, request.unsentBody.data, request.unsentTrailer, request.isEnded)
+		if sentSize := len(request.unsentBody.data) - len(rest); sentSize > 0 {
+			request.unsentBody.consume(h.connection, sentSize)
 			request.waitStart = h.server.getUptime()
 		}
-		if request.unsentBody, request.isBlocked = rest, len(rest) > 0; request.isBlocked {
+		if h.setBlockedLocked(request, len(rest) > 0); request.isBlocked {
 			h.blocked = append(h.blocked, request)
 		}
 	}
@@ -189,7 +202,7 @@ func (h *http2Connection) closeStreamLocked(request *Request) {
 		return
 	}
 	request.isLingering, request.waitStart = true, h.server.getUptime()
-	h.addHeldSizeLocked(requestCharge)
+	h.addHeldSizeLocked(request.getBaseCharge())
 	request.discardInputLocked()
 	h.extendWindowLocked(request)
 }
@@ -199,7 +212,7 @@ func (h *http2Connection) removeStreamLocked(request *Request, stopsBody bool) {
 		h.sendResetLocked(request.streamID, http2.ErrCodeNo)
 	}
 	if request.isLingering {
-		h.addHeldSizeLocked(-requestCharge)
+		h.addHeldSizeLocked(-request.getBaseCharge())
 	}
 	delete(h.streams, request.streamID)
 	h.interruptIfFinishedLocked()
@@ -213,8 +226,9 @@ func (h *http2Connection) abortLocked(request *Request) {
 }
 
 func (h *http2Connection) discardStreamLocked(request *Request) {
-	h.addHeldSizeLocked(-len(request.unsentBody))
-	request.isCanceled, request.unsentBody = true, nil
+	request.isCanceled = true
+	request.unsentBody.discard(h.connection)
+	h.setBlockedLocked(request, false)
 	request.discardInputLocked()
 	h.removeStreamLocked(request, false)
 	// Canceled requests leave the list in bulk, which takes constant time for each.

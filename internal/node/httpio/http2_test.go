@@ -53,7 +53,7 @@ func TestStreamedBodyIsGrantedAsItIsRead(t *testing.T) {
 	streamID = client.openStream("/stream", false)
 	request = <-f.requests
 	sendBytes(streamWindowSize + 1)
-	require.Equal(t, "RST_STREAM CANCEL", client.readDescription())
+	require.Equal(t, "RST_STREAM FLOW_CONTROL_ERROR", client.readDescription())
 	_, err = request.ReadExactly(1)
 	require.ErrorIs(t, err, ErrCanceled)
 }
@@ -131,7 +131,7 @@ func TestInvalidFramesEndTheirStreamOrConnection(t *testing.T) {
 	for expected, send := range map[string]func(c *frameClient){
 		"RST_STREAM PROTOCOL_ERROR": func(c *frameClient) { c.openStream("/echo", true, ":path", "/echo") },
 		"RST_STREAM REFUSED_STREAM": func(c *frameClient) { _, _ = c.openStream("/echo", false), c.openStream("/echo", false) },
-		"RST_STREAM CANCEL":         func(c *frameClient) { _ = c.WriteData(c.openStream("/manual", true), true, nil) },
+		"RST_STREAM STREAM_CLOSED":  func(c *frameClient) { _ = c.WriteData(c.openStream("/manual", true), true, nil) },
 		"HEADERS 431":               func(c *frameClient) { c.openStream("/echo", true, make([]string, 2*MaxHeaderSize/32)...) },
 		"GOAWAY PROTOCOL_ERROR":     func(c *frameClient) { c.nextID = 2; c.openStream("/echo", true) },
 		"GOAWAY FRAME_SIZE_ERROR":   func(c *frameClient) { _ = c.WriteData(1, false, make([]byte, maxFrameSize+1)) },
@@ -155,7 +155,7 @@ func TestInvalidFramesEndTheirStreamOrConnection(t *testing.T) {
 func TestUnfinishedHTTP2HeaderTimesOut(t *testing.T) {
 	f := startFixture(t, testLimits, false)
 	client := f.dialHTTP2()
-	block := appendField(appendField(nil, ":method", "POST"), ":path", "/reject")
+	block := encodeRequestHeader("/reject")
 	require.NoError(t, client.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndStream: true}))
 	require.NoError(t, client.WriteContinuation(1, true, block))
 	require.Equal(t, "HEADERS 401", client.readDescription())
@@ -171,7 +171,7 @@ func TestUnfinishedHTTP2HeaderTimesOut(t *testing.T) {
 
 // FuzzHTTP2 checks that no input leaves anything held, or causes a panic.
 func FuzzHTTP2(f *testing.F) {
-	header := appendField(appendField(nil, ":method", "POST"), ":path", "/echo")
+	header := encodeRequestHeader("/echo")
 	opening := append(appendFrameHeader(nil, http2.FrameHeaders, http2.FlagHeadersEndHeaders, 1, len(header)), header...)
 	f.Add(append(appendFrameHeader(slices.Clip(opening), http2.FrameData, http2.FlagDataEndStream, 1, 2), 1, 2))
 	f.Add(append(appendFrameHeader(slices.Clip(opening), http2.FrameRSTStream, 0, 1, 4), 0, 0, 0, 8))

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	anonymousRequest     = "GET /echo HTTP/1.1\r\n\r\n"
-	authenticatedRequest = "GET /echo HTTP/1.1\r\nAuthorization: a\r\n\r\n"
+	anonymousRequest     = "GET /echo HTTP/1.1\r\nHost: a\r\n\r\n"
+	authenticatedRequest = "GET /echo HTTP/1.1\r\nHost: a\r\nAuthorization: a\r\n\r\n"
 )
 
 func (f *fixture) requireServed(connection net.Conn, text string) net.Conn {
@@ -49,7 +49,7 @@ func TestClientThatHoldsTheMostIsClosedAtTheLimit(t *testing.T) {
 	for name, holdMemory := range map[string]func(f *fixture) net.Conn{
 		"unread socket": func(f *fixture) net.Conn {
 			connection := f.dialEndpoint(0)
-			_, _ = io.WriteString(connection, "GET /size/40000000 HTTP/1.1\r\nAuthorization: a\r\n\r\n")
+			_, _ = io.WriteString(connection, "GET /size/40000000 HTTP/1.1\r\nHost: a\r\nAuthorization: a\r\n\r\n")
 			return connection
 		},
 		"closed window": func(f *fixture) net.Conn {
@@ -95,7 +95,7 @@ func TestConnectionStopsReadingWhileItsClientDoesNot(t *testing.T) {
 	f := startFixture(t, testLimits, false)
 	connection := f.dialEndpoint(0)
 	const responseSize, requestCount = 100_000, 1000
-	_, err := io.WriteString(connection, strings.Repeat("GET /size/100000 HTTP/1.1\r\n\r\n", requestCount))
+	_, err := io.WriteString(connection, strings.Repeat("GET /size/100000 HTTP/1.1\r\nHost: a\r\n\r\n", requestCount))
 	require.NoError(t, err)
 	f.waitUntil(func() bool { return f.server.heldSize.Load() > maxUnsentSize-responseSize })
 	require.Never(t, func() bool { return f.server.heldSize.Load() > maxUnsentSize+2*responseSize }, 100*time.Millisecond, time.Millisecond)
@@ -110,7 +110,7 @@ func TestConnectionStopsReadingWhileItsClientDoesNot(t *testing.T) {
 func TestTimeoutsEndWhatAClientLeavesUnfinished(t *testing.T) {
 	f := startFixture(t, testLimits, false)
 	idle, silent, partial := f.requireServed(f.dialEndpoint(0), anonymousRequest), f.dialEndpoint(0), f.dialEndpoint(0)
-	_, err := io.WriteString(partial, "POST /echo HTTP/1.1\r\nContent-Length: 2\r\n\r\na")
+	_, err := io.WriteString(partial, "POST /echo HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\na")
 	require.NoError(t, err)
 	f.waitUntil(func() bool { return f.server.heldSize.Load() > requestCharge })
 	client := f.dialHTTP2(http2.Setting{ID: http2.SettingInitialWindowSize})

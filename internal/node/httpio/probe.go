@@ -32,9 +32,8 @@ func (r *Request) ProbeClient(ctx context.Context) error {
 	var pingNumber uint64
 	switch h := c.http2; {
 	case h != nil:
-		h.sentPingCount++
-		pingNumber = h.sentPingCount
-		h.sendFrameLocked(http2.FramePing, 0, 0, binary.BigEndian.AppendUint64(nil, pingNumber))
+		pingNumber, h.hasWaitingProbe = h.sentPingCount+1, true
+		h.sendProbePingLocked()
 	case int(r.sentPrefixSize) == len(statusLinePrefix):
 		c.mutex.Unlock()
 		return ErrTooManyProbes
@@ -49,6 +48,14 @@ func (r *Request) ProbeClient(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// sendProbePingLocked keeps one ping in flight, and the probes that start meanwhile share the next. nghttp2 ends a session that has 1,000 to answer.
+func (h *http2Connection) sendProbePingLocked() {
+	if h.hasWaitingProbe && h.answeredPingNumber == h.sentPingCount {
+		h.sentPingCount, h.hasWaitingProbe = h.sentPingCount+1, false
+		h.sendFrameLocked(http2.FramePing, 0, 0, binary.BigEndian.AppendUint64(nil, h.sentPingCount))
+	}
 }
 
 func (r *Request) checkProbe(pingNumber uint64) (isAnswered bool, err error) {

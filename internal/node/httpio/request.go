@@ -26,8 +26,9 @@ type Call interface {
 // The errors of a request's body.
 var (
 	ErrBodyTooLarge = errors.New("the request's body exceeds its limit")
-	ErrBodyTimeout  = errors.New("the request's body has not arrived in time")
-	ErrCanceled     = errors.New("the client has canceled the request")
+	// ErrBodyTimeout, like ErrCanceled, can be the fault of the network or the node.
+	ErrBodyTimeout = errors.New("the request's body has not arrived in time")
+	ErrCanceled    = errors.New("the client has canceled the request")
 )
 
 // Field is a line of a header or a trailer.
@@ -72,6 +73,9 @@ type Request struct {
 	// isEnded means that the handler has sent everything, and isCanceled that nothing more can be sent.
 	hasSentHeader, isEnded, isCanceled bool
 
+	// input has been received, but not yet read.
+	input heldBuffer
+
 	// HTTP/1.1 only.
 	isChunked, isHTTP10, closesConnection bool
 	// sentPrefixSize is the part of statusLinePrefix that ProbeClient has sent.
@@ -84,12 +88,14 @@ type Request struct {
 	// isLingering means that the response is complete, and the rest of the body is discarded.
 	isLingering               bool
 	sendWindow, receiveWindow int
-	// input has been received, but not yet read. neededSize of it must arrive before the handler can go on.
-	input        []byte
+	// missingSize is what the body lacks of its Content-Length, if hasContentLength.
+	missingSize      int64
+	hasContentLength bool
+	// neededSize of input must arrive before the handler can go on.
 	neededSize   int
 	inputChanged *sync.Cond
 	// unsentBody and unsentTrailer wait for flow control.
-	unsentBody    []byte
+	unsentBody    heldBuffer
 	unsentTrailer []Field
 	// waitStart is the server's uptime when the request began to wait for its body or to linger, or when unsentBody last shrank.
 	waitStart time.Duration
@@ -148,8 +154,28 @@ func (r *Request) GetReceiveTime() time.Time {
 	return time.Now().Add(-delay)
 }
 
+// AddCharge counts size more bytes toward Limits.HeldSize, for memory that the handler holds, until the request ends. A negative size takes back
+// an earlier one.
+func (r *Request) AddCharge(size int) {
+	r.connection.mutex.Lock()
+	defer r.connection.mutex.Unlock()
+	if !r.isEnded {
+		r.addChargeLocked(size)
+	}
+}
+
+func (r *Request) addChargeLocked(size int) {
+	r.charge += size
+	r.connection.addHeldSizeLocked(size)
+}
+
+// getBaseCharge returns the charge for r itself, which a stream that outlives its request keeps.
+func (r *Request) getBaseCharge() int { return requestCharge + len(r.Method) + len(r.Target) }
+
 // Schedule runs task soon, on the goroutine that writes to the request's connection. It is cheap.
-func (r *Request) Schedule(task Task) { r.connection.responder.addTask(task) }
+func (r *Request) Schedule(task Task) {
+	r.connection.responder.addTask(connectionTask{r.connection, task})
+}
 
 // Send queues a part of the response without blocking. It returns ErrCanceled if the part is discarded.
 func (r *Request) Send(part *Response) error {
@@ -204,7 +230,7 @@ func (r *Request) endLocked() {
 	c := r.connection
 	r.isEnded, r.awaitsBody, r.call = true, false, nil
 	r.discardInputLocked()
-	c.addHeldSizeLocked(-r.charge)
+	r.addChargeLocked(-r.charge)
 	c.openCount--
 	c.lastActiveTime = c.server.getUptime()
 	c.interruptIfFinishedLocked()
@@ -212,8 +238,7 @@ func (r *Request) endLocked() {
 }
 
 func (r *Request) discardInputLocked() {
-	r.connection.addHeldSizeLocked(-len(r.input))
-	if r.input = nil; r.inputChanged != nil {
+	if r.input.discard(r.connection); r.inputChanged != nil {
 		r.inputChanged.Broadcast()
 	}
 }
@@ -224,7 +249,7 @@ func (r *Request) WaitForClient(maxUnsentSize int) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for !r.isCanceled && !r.isEnded && !c.isClosed {
-		if len(r.unsentBody)+c.getUnsentSizeLocked() <= maxUnsentSize {
+		if len(r.unsentBody.data)+c.getUnsentSizeLocked() <= maxUnsentSize {
 			return nil
 		}
 		c.changed.Wait()
@@ -232,7 +257,7 @@ func (r *Request) WaitForClient(maxUnsentSize int) error {
 	return ErrCanceled
 }
 
-// ReadExactly blocks until it can return the next size bytes of a streamed body, which the caller may retain. Only one goroutine may call it.
+// ReadExactly blocks until it can return the next size bytes of a streamed body, which the caller must charge or drop before it blocks. Only one goroutine may call it.
 // At the end of the body it returns io.EOF, or io.ErrUnexpectedEOF if some bytes are left.
 func (r *Request) ReadExactly(size int) ([]byte, error) {
 	c := r.connection
@@ -241,22 +266,20 @@ func (r *Request) ReadExactly(size int) ([]byte, error) {
 	if r.inputChanged == nil {
 		r.inputChanged = sync.NewCond(&c.mutex)
 	}
-	for r.neededSize = size; len(r.input) < size; r.inputChanged.Wait() {
+	for r.neededSize = size; len(r.input.data) < size; r.inputChanged.Wait() {
 		switch {
 		case r.isCanceled || r.isEnded:
 			return nil, ErrCanceled
-		case r.isInputClosed && len(r.input) == 0:
+		case r.isInputClosed && len(r.input.data) == 0:
 			return nil, io.EOF
 		case r.isInputClosed:
 			return nil, io.ErrUnexpectedEOF
 		}
 		c.http2.extendWindowLocked(r)
 	}
-	data := r.input[:size:size]
-	if r.input, r.neededSize = r.input[size:], 0; len(r.input) == 0 {
-		r.input = nil
-	}
-	c.addHeldSizeLocked(-size)
+	data := r.input.data[:size:size]
+	r.input.consume(c, size)
+	r.neededSize = 0
 	c.http2.extendWindowLocked(r)
 	return data, nil
 }

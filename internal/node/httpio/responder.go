@@ -10,13 +10,24 @@ import (
 // Task is work that must not block.
 type Task interface{ Run() }
 
+// connectionTask is a Task for a request of connection.
+type connectionTask struct {
+	connection *connection
+	task       Task
+}
+
+func (t connectionTask) run() {
+	defer t.connection.closeAfterPanic()
+	t.task.Run()
+}
+
 // responder is the only writer of its connections. It runs all queued tasks before it writes, so the responses to one turn of
 // the node's event loop take one packet per connection.
 type responder struct {
 	ready chan struct{}
 
 	mutex sync.Mutex
-	tasks []Task
+	tasks []connectionTask
 	// unflushed lists the connections that have output.
 	unflushed []*connection
 	// delayed lists the connections whose output has been delayed since delayTimer last fired. It next fires at delayDeadline.
@@ -37,13 +48,13 @@ func (r *responder) start(ctx context.Context) {
 		close(r.ready)
 	})
 	go func() {
-		var tasks []Task
+		var tasks []connectionTask
 		var connections []*connection
 		for range r.ready {
 			for hasWork := true; hasWork; hasWork = r.checkForWork() {
 				tasks = exchangeQueue(&r.mutex, &r.tasks, tasks)
 				for _, task := range tasks {
-					task.Run()
+					task.run()
 				}
 				connections = exchangeQueue(&r.mutex, &r.unflushed, connections)
 				for _, c := range connections {
@@ -78,11 +89,11 @@ func (r *responder) wakeLocked() {
 	}
 }
 
-func (r *responder) addTask(task Task) {
+func (r *responder) addTask(task connectionTask) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isStopped {
-		go task.Run()
+		go task.run()
 		return
 	}
 	r.tasks = append(r.tasks, task)

@@ -147,20 +147,20 @@ func TestHTTP1Exchanges(t *testing.T) {
 		body     string
 		isClosed bool
 	}{
-		"POST /echo HTTP/1.1\r\nContent-Length: 2\r\n\r\nab":                            {200, "ab", false},
-		"POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n":  {200, "a", false},
-		"POST /echo HTTP/1.1\r\nContent-Length: 2\r\n\r\nab\r\n":                        {200, "ab", false},
-		"POST http://node/echo HTTP/1.1\r\nContent-Length: 1\r\n\r\na":                  {200, "a", false},
-		"GET /size/1 HTTP/1.0\r\n\r\n":                                                  {200, "0", true},
-		"GET /size/1 HTTP/1.0\r\nConnection: keep-alive\r\n\r\n":                        {200, "0", false},
-		"GET /size/1 HTTP/1.1\r\nConnection: close\r\n\r\n":                             {200, "0", true},
-		"POST /reject HTTP/1.1\r\nContent-Length: 22\r\n\r\nGET /echo HTTP/1.1\r\n\r\n": {401, "", false},
-		"POST /reject HTTP/1.1\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n":    {401, "", true},
-		"POST /echo HTTP/1.1\r\nContent-Length : 1\r\n\r\na":                            {400, "well-formed", true},
-		"POST /echo HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab":       {400, "well-formed", true},
-		"POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nx\r\n":                {400, "chunk", true},
-		"GET /echo HTTP/2.0\r\n\r\n":                                                    {400, "well-formed", true},
-		"GET /echo HTTP/1.1\r\nA: " + strings.Repeat("a", 2*MaxHeaderSize) + "\r\n\r\n": {431, "limit of 32768", true},
+		"POST /echo HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nab":                            {200, "ab", false},
+		"POST /echo HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n":  {200, "a", false},
+		"POST /echo HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nab\r\n":                        {200, "ab", false},
+		"POST http://node/echo HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\na":                  {200, "a", false},
+		"GET /size/1 HTTP/1.0\r\n\r\n":                                                             {200, "0", true},
+		"GET /size/1 HTTP/1.0\r\nConnection: keep-alive\r\n\r\n":                                   {200, "0", false},
+		"GET /size/1 HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n":                             {200, "0", true},
+		"POST /reject HTTP/1.1\r\nHost: a\r\nContent-Length: 22\r\n\r\nGET /echo HTTP/1.1\r\n\r\n": {401, "", false},
+		"POST /reject HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n":    {401, "", true},
+		"POST /echo HTTP/1.1\r\nHost: a\r\nContent-Length : 1\r\n\r\na":                            {400, "well-formed", true},
+		"POST /echo HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab":       {400, "well-formed", true},
+		"POST /echo HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\nx\r\n":                {400, "chunk", true},
+		"GET /echo HTTP/2.0\r\n\r\n":                                                               {400, "well-formed", true},
+		"GET /echo HTTP/1.1\r\nHost: a\r\nA: " + strings.Repeat("a", 2*MaxHeaderSize) + "\r\n\r\n": {431, "limit of 32768", true},
 	} {
 		connection, name := f.dialEndpoint(0), text[:min(len(text), 80)]
 		response, body := f.exchangeText(connection, text) //nolint:bodyclose // exchangeText closes it.
@@ -170,7 +170,7 @@ func TestHTTP1Exchanges(t *testing.T) {
 		if require.Equal(t, expected.isClosed, response.Close, name); expected.isClosed {
 			f.requireClosed(connection)
 		} else {
-			_, body = f.exchangeText(connection, "GET /size/3 HTTP/1.1\r\n\r\n") //nolint:bodyclose // As above.
+			_, body = f.exchangeText(connection, "GET /size/3 HTTP/1.1\r\nHost: a\r\n\r\n") //nolint:bodyclose // As above.
 			require.Equal(t, "012", body, name)
 		}
 	}
@@ -190,7 +190,7 @@ func TestClientThatExpectsContinueGetsItsResponse(t *testing.T) {
 func TestHTTP1ClientThatExpectsContinueIsAskedForItsBody(t *testing.T) {
 	f := startFixture(t, testLimits, false)
 	connection := f.dialEndpoint(0)
-	response, _ := f.exchangeText(connection, "POST /echo HTTP/1.1\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n") //nolint:bodyclose // It is closed.
+	response, _ := f.exchangeText(connection, "POST /echo HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n") //nolint:bodyclose // It is closed.
 	require.Equal(t, http.StatusContinue, response.StatusCode)
 	response, body := f.exchangeText(connection, "a") //nolint:bodyclose // It is closed.
 	require.Equal(t, "a", body)
@@ -201,7 +201,7 @@ func TestStopWaitsForAnHTTP1RequestWhoseHeaderHasBegun(t *testing.T) {
 	f := startFixture(t, testLimits, false)
 	connection := f.dialEndpoint(0)
 	// The first response shows that the server has read the start of the second request.
-	f.exchangeText(connection, "GET /size/1 HTTP/1.1\r\n\r\nPOST /echo HTTP/1.1\r\n") //nolint:bodyclose // exchangeText closes it.
+	f.exchangeText(connection, "GET /size/1 HTTP/1.1\r\nHost: a\r\n\r\nPOST /echo HTTP/1.1\r\nHost: a\r\n") //nolint:bodyclose // exchangeText closes it.
 	served := f.server.listConnections()[0]
 	f.waitUntil(func() bool {
 		served.mutex.Lock()

@@ -27,8 +27,9 @@ type socket struct {
 	// owner.mutex guards these. overflowSize includes the chunk that is being written.
 	overflow     [][]byte
 	overflowSize int
-	// progressTime is the server's uptime when overflow began or last shrank.
-	progressTime time.Duration
+	// progressTime is the server's uptime when overflow began or last shrank, or when a scan found acknowledgedSize raised.
+	progressTime     time.Duration
+	acknowledgedSize uint64
 }
 
 // open takes ownership of accepted, also after an error. Before adoptLocked, the socket can only be inspected and closed.
@@ -87,8 +88,10 @@ func (s *socket) Write(data []byte) (int, error) {
 		s.progressTime = c.server.getUptime()
 		go s.writeOverflow()
 	}
-	// Small chunks let a slow client show its progress.
-	s.overflow = slices.AppendSeq(s.overflow, slices.Chunk(slices.Clone(rest), 64<<10))
+	// Each chunk has its own array, which is freed when its charge is.
+	for chunk := range slices.Chunk(rest, 64<<10) {
+		s.overflow = append(s.overflow, slices.Clone(chunk))
+	}
 	s.overflowSize += len(rest)
 	c.addHeldSizeLocked(len(rest))
 	return len(data), nil
@@ -113,6 +116,18 @@ func (s *socket) writeOverflow() {
 		c.changed.Broadcast()
 	}
 	c.mutex.Unlock()
+}
+
+// isStalledLocked reports whether the client has read nothing of the overflow for stallTimeout. A blocked write does not show that, since
+// Linux resumes it only once a third of the send buffer is free, which can be over 1 MB.
+func (s *socket) isStalledLocked() bool {
+	if s.overflowSize == 0 {
+		return false
+	}
+	if size := getAcknowledgedSize(s.control); size > s.acknowledgedSize {
+		s.acknowledgedSize, s.progressTime = size, s.owner.server.getUptime()
+	}
+	return s.owner.server.hasElapsed(s.progressTime, stallTimeout)
 }
 
 // SetWriteDeadline does nothing, since Write never blocks. TLS would set one that ends writeOverflow.

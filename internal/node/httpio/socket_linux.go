@@ -35,3 +35,6 @@ func inspectSentData(control rawio.ControlFunc) (isAcknowledged, isReset bool) {
 func getAcceptQueueLength(control rawio.ControlFunc) int {
 	return int(readTCPInfo(control).Unacked)
 }
+
+// getAcknowledgedSize returns the number of bytes that the client has acknowledged.
+func getAcknowledgedSize(control rawio.ControlFunc) uint64 { return readTCPInfo(control).Bytes_acked }

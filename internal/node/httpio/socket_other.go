@@ -17,3 +17,5 @@ func inspectSocket(rawio.ControlFunc) (timeSinceReceive time.Duration, isHungUp 
 func inspectSentData(rawio.ControlFunc) (isAcknowledged, isReset bool) { return true, false }
 
 func getAcceptQueueLength(rawio.ControlFunc) int { return 0 }
+
+func getAcknowledgedSize(rawio.ControlFunc) uint64 { return 0 }

@@ -7,10 +7,14 @@ import (
 	"net/http"
 	"net/url"
 	"runtime/debug"
+	"slices"
 )
 
 // responseChunkSize is the size from which the output of an http.Handler is sent, and waits for the client.
 const responseChunkSize = 64 << 10
+
+// headerFieldCharge estimates the memory of an entry of an http.Header, without its strings.
+const headerFieldCharge = 128
 
 // standardCall runs an http.Handler on its own goroutine. It implements http.ResponseWriter.
 type standardCall struct {
@@ -35,13 +39,9 @@ func ServeStandard(request *Request, handler http.Handler) Call {
 	size := 0
 	for index, name := range fields.names {
 		source.Header.Add(name, fields.values[index])
-		size += len(name) + len(fields.values[index])
+		size += headerFieldCharge + len(name) + len(fields.values[index])
 	}
-	c := request.connection
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	request.charge += size
-	c.addHeldSizeLocked(size)
+	request.AddCharge(size)
 	ctx, cancel := context.WithCancel(context.Background())
 	return &standardCall{request: request, source: source.WithContext(ctx), handler: handler, cancel: cancel, header: http.Header{}}
 }
@@ -79,10 +79,18 @@ func (s *standardCall) Header() http.Header { return s.header }
 func (s *standardCall) WriteHeader(status int) { s.part.Status = cmp.Or(s.part.Status, status) }
 
 func (s *standardCall) Write(data []byte) (int, error) {
-	if s.part.Body = append(s.part.Body, data...); len(s.part.Body) < responseChunkSize {
-		return len(data), nil
+	for chunk := range slices.Chunk(data, responseChunkSize) {
+		previousCapacity := cap(s.part.Body)
+		if s.part.Body = append(s.part.Body, chunk...); cap(s.part.Body) > previousCapacity {
+			s.request.AddCharge(cap(s.part.Body) - previousCapacity)
+		}
+		if len(s.part.Body) >= responseChunkSize {
+			if err := cmp.Or(s.sendPart(), s.request.WaitForClient(responseChunkSize)); err != nil {
+				return 0, err
+			}
+		}
 	}
-	return len(data), cmp.Or(s.sendPart(), s.request.WaitForClient(responseChunkSize))
+	return len(data), nil
 }
 
 func (s *standardCall) sendPart() error {
