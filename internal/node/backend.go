@@ -32,6 +32,8 @@ type backend struct {
 	stalls            server.StallLog
 	leaderVersion     atomic.Uint32
 	clockLag          atomic.Int64
+	// hasCurrentConfiguration outlasts a host, since the reloader keeps the configuration.
+	hasCurrentConfiguration atomic.Bool
 
 	mutex sync.Mutex
 	// accepted holds the submissions that expireRequests has not yet seen.
@@ -63,6 +65,11 @@ var _ server.LeaderTracker = (*backend)(nil)
 func (b *backend) GetClockLag() time.Duration { return time.Duration(b.clockLag.Load()) }
 
 var _ server.ClockTracker = (*backend)(nil)
+
+// HasCurrentConfiguration implements server.ConfigurationTracker.
+func (b *backend) HasCurrentConfiguration() bool { return b.hasCurrentConfiguration.Load() }
+
+var _ server.ConfigurationTracker = (*backend)(nil)
 
 // Submit implements server.Backend.
 func (b *backend) Submit(requests []*wire.Request, receiveTime time.Time, done func(index int, response *wire.Response)) {

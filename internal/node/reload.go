@@ -380,7 +380,9 @@ func (h reloadingHost) Tick() {
 	if proposal := h.reloader.proposal.Swap(nil); proposal != nil {
 		h.ProposeMembership(proposal)
 	}
-	h.Host.Tick()
+	if h.Host.Tick(); h.HasCurrentConfiguration() {
+		h.backend.hasCurrentConfiguration.Store(true)
+	}
 	if lag, isKnown := h.WallTime.GetClockLag(); isKnown {
 		h.backend.clockLag.Store(int64(lag))
 	}

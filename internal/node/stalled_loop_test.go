@@ -16,6 +16,7 @@ import (
 
 func TestStalledBackendTimesOut(t *testing.T) {
 	stalled, cluster := &backend{inbox: newInbox()}, configtest.NewCluster(1, 3, 3, "us")
+	stalled.hasCurrentConfiguration.Store(true)
 	go stalled.expireRequests(t.Context())
 	bearerToken := cluster.AddToken("writer", config.ScopeWrite)
 	httpListener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -50,3 +50,18 @@ func FindField(data []byte, numbers ...protowire.Number) protowire.Number {
 		data = data[size:]
 	}
 }
+
+// FindVarint returns the value of the varint field with the given number, which is its last one, or 0 if there is none.
+func FindVarint(data []byte, number protowire.Number) (value uint64) {
+	for {
+		actualNumber, wireType, size := protowire.ConsumeField(data)
+		if size < 0 {
+			return value
+		}
+		if actualNumber == number && wireType == protowire.VarintType {
+			_, _, tagSize := protowire.ConsumeTag(data)
+			value, _ = protowire.ConsumeVarint(data[tagSize:])
+		}
+		data = data[size:]
+	}
+}

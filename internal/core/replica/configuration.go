@@ -3,9 +3,11 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -26,6 +28,8 @@ type configurationExchange struct {
 	// while Host.Err is set, since no merge happens then, and the host continues if the error was damage.
 	lastOffered   *config.Cluster
 	lastCommitted *wire.Membership
+	// isConfirmed is the result of HasCurrentConfiguration.
+	isConfirmed bool
 }
 
 func (e *configurationExchange) setCluster(cluster *config.Cluster) {
@@ -185,6 +189,17 @@ func (h *Host) exchangeConfiguration(from config.NodeID, envelope *wire.Envelope
 		}
 	}
 	return true
+}
+
+// HasCurrentConfiguration is false from a start without stored state, as is every start of a gateway, until confirmConfiguration. Meanwhile, the
+// configuration may lack a revocation that the node had received before it lost its volume.
+func (h *Host) HasCurrentConfiguration() bool { return h.membership.isConfirmed }
+
+// confirmConfiguration looks for a sender with the same configuration that leads, or can lead, and so has a current one itself.
+func (h *Host) confirmConfiguration(from config.NodeID, envelope *wire.Envelope) {
+	if state := &h.membership; !state.isConfirmed && envelope.ConfigurationDigest == state.digest {
+		state.isConfirmed = envelope.CanLead || slices.ContainsFunc(h.Leaders, func(leader turn.Leader) bool { return leader.Term > 0 && leader.Node == from })
+	}
 }
 
 // answerOtherDigest takes an envelope whose sender runs another configuration.

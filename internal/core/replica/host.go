@@ -98,6 +98,7 @@ func NewHost(options Options) (*Host, error) {
 		reopening:  reopening{settledPeers: map[config.NodeID]settledPeer{}},
 		membership: membership{sendTimes: map[config.NodeID]time.Duration{}},
 	}
+	h.membership.isConfirmed = len(opened.record.Starts) > 0
 	h.GetProbeSilence = options.GetProbeSilence
 	h.network = relay.New(relay.NewEnvironment(h.Context), options.Network)
 	h.Now, h.outbox = options.Clock.Elapsed(), outbox.New(outbox.NewEnvironment(h.Context), h.network)
@@ -211,6 +212,7 @@ func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelop
 	}
 	h.outbox.ObserveEnvelope(from, envelope)
 	h.dispatchEnvelope(from, h.exchangeShardCount(from, envelope))
+	h.confirmConfiguration(from, envelope)
 	return envelope
 }
 
@@ -330,7 +332,7 @@ func (h *Host) IsLeading() bool {
 }
 
 func (h *Host) canLead() bool {
-	return h.startup.running && !h.groupNode.isStopping && h.Now >= h.disk.leaderIneligibleUntil &&
+	return h.startup.running && h.membership.isConfirmed && !h.groupNode.isStopping && h.Now >= h.disk.leaderIneligibleUntil &&
 		!slices.ContainsFunc(h.replicas, func(replica groupReplica) bool {
 			hosted, isShard := replica.(*shard.Replica)
 			return isShard && (!hosted.IsReadyToLead() || hosted.IsBacklogged())

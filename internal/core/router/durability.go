@@ -1,7 +1,6 @@
 package router
 
 import (
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -13,9 +12,9 @@ func (r *Router) checkDurability(request *wire.Request) *wire.Response {
 	case !request.Terms.GetNeedsTwoRegions():
 		return nil
 	case len(r.turn.OtherMembers) == 0:
-		failure := wire.NewFailure(wire.Code_INVALID, "invalid durability two_regions: the cluster has only one region")
-		failure.Details = &pb.ErrorDetails{Cause: pb.ErrorCause_invalid_field, Field: "durability"}
-		return failure
+		// An earlier attempt may have been executed before the retirement, so the write is not invalid.
+		return wire.NewFailure(wire.Code_UNAVAILABLE, "durability two_regions needs a second region, and the cluster has only one region left; "+
+			"retry with the same ID and without that durability, to get the outcome")
 	case r.turn.ClusterVersion < version.V6:
 		return wire.NewFailure(wire.Code_UNAVAILABLE, version.Require(r.turn.ClusterVersion, version.V6, "durability two_regions").Error())
 	case r.countPending() >= maxPendingCallsForReads:

@@ -104,7 +104,9 @@ func (h *http2Connection) readFrames() error {
 		default:
 			err = h.receiveControlFrame(frame)
 		}
-		if err != nil {
+		if streamErr, isStreamError := errors.AsType[http2.StreamError](err); isStreamError {
+			h.cancelStream(streamErr.StreamID, streamErr.Code)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -135,8 +137,10 @@ func (h *http2Connection) receiveControlFrame(frame http2.Frame) error {
 		} else if frame.StreamID != 0 {
 			return nil
 		}
-		if *window += int(frame.Increment); *window > math.MaxInt32 {
+		if *window += int(frame.Increment); *window > math.MaxInt32 && frame.StreamID == 0 {
 			return http2.ConnectionError(http2.ErrCodeFlowControl)
+		} else if *window > math.MaxInt32 {
+			return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeFlowControl}
 		}
 		h.sendBlockedLocked()
 	case *http2.SettingsFrame:

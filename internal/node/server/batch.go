@@ -4,33 +4,54 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/protoscan"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // MaxBatchOperations is the limit on operations in one OperationBatch.
 const MaxBatchOperations = 8192
 
-// Field numbers of OperationBatch.operations, Operation.transfer and Operation.get_account.
+// Field numbers of OperationBatch.operations, Operation.tag, Operation.transfer and Operation.get_account.
 const (
 	operationsFieldNumber = 1
+	tagFieldNumber        = 1
 	transferFieldNumber   = 5
 	getAccountFieldNumber = 6
 )
 
-// boundedBatch decodes an OperationBatch only if it has at most MaxBatchOperations.
+var (
+	batchSchema     = requestSchemas[new(pb.OperationBatch).ProtoReflect().Descriptor()]
+	operationSchema = batchSchema.fields[operationsFieldNumber].message
+	// The pools keep an idle stream from holding the memory of its largest batch.
+	batchMemoryPool = sync.Pool{New: func() any { return new(batchMemory) }}
+	rendererPool    = sync.Pool{New: func() any { return new(resultRenderer) }}
+)
+
+// boundedBatch decodes an OperationBatch only if it has at most MaxBatchOperations, and of an operation that fails its scan only the tag.
 //
 // A batch of transfers and account reads takes one allocation: a copy of the message, into which all strings point.
-// The operations themselves are overwritten by the next message.
+// The operations themselves are valid until releaseMemory, or the next message.
 type boundedBatch struct {
 	batch          pb.OperationBatch
 	operationCount int
-	slots          []operationSlot
+	// size and elementCount are those of the message.
+	size, elementCount int
+	// scanErr is the failure of the scan of the batch's own fields, and operationErrors has those of its operations, by index.
+	scanErr         error
+	operationErrors map[int]error
+	memory          *batchMemory
+}
+
+type batchMemory struct {
+	slots      []operationSlot
+	operations []*pb.Operation
 }
 
 type operationSlot struct {
@@ -42,20 +63,55 @@ type operationSlot struct {
 	read        pb.GetAccountRequest
 }
 
+// releaseMemory empties b.
+func (b *boundedBatch) releaseMemory() {
+	if b.memory != nil {
+		clear(b.memory.slots)
+		batchMemoryPool.Put(b.memory)
+	}
+	*b = boundedBatch{}
+}
+
 // UnmarshalVT is called by Codec.
 func (b *boundedBatch) UnmarshalVT(data []byte) error {
-	b.batch, b.operationCount = pb.OperationBatch{Operations: b.batch.Operations[:0]}, protoscan.CountFields(data, operationsFieldNumber)
-	if b.operationCount > MaxBatchOperations {
+	b.releaseMemory()
+	if b.operationCount, b.size = protoscan.CountFields(data, operationsFieldNumber), len(data); b.operationCount > MaxBatchOperations {
 		return nil
 	}
-	clear(b.slots)
-	b.slots = slices.Grow(b.slots[:0], b.operationCount)[:b.operationCount]
-	return protoscan.VisitElements(bytes.Clone(data), operationsFieldNumber, b.appendOperation, b.batch.UnmarshalVTUnsafe)
+	b.memory = batchMemoryPool.Get().(*batchMemory)
+	b.memory.slots = slices.Grow(b.memory.slots[:0], b.operationCount)[:b.operationCount]
+	b.memory.operations = slices.Grow(b.memory.operations[:0], b.operationCount)
+	b.batch.Operations = b.memory.operations
+	return protoscan.VisitElements(bytes.Clone(data), operationsFieldNumber, b.appendOperation, b.decodeField)
+}
+
+// decodeField takes one field of the batch other than an operation.
+func (b *boundedBatch) decodeField(field []byte) error {
+	if b.scanErr != nil {
+		return nil
+	}
+	if _, b.scanErr = batchSchema.scanMessage(field); b.scanErr != nil {
+		return nil
+	}
+	return b.batch.UnmarshalVTUnsafe(field)
 }
 
 func (b *boundedBatch) appendOperation(body []byte) error {
-	slot := &b.slots[len(b.batch.Operations)]
+	index := len(b.batch.Operations)
+	slot := &b.memory.slots[index]
 	b.batch.Operations = append(b.batch.Operations, &slot.operation)
+	elementCount, scanErr := operationSchema.scanMessage(body)
+	if scanErr != nil {
+		if b.operationErrors == nil {
+			b.operationErrors = map[int]error{}
+		}
+		b.operationErrors[index], slot.operation.Tag = scanErr, protoscan.FindVarint(body, tagFieldNumber)
+		return nil
+	}
+	b.elementCount += elementCount
+	if err := checkElementCount(b.elementCount); err != nil {
+		return err
+	}
 	// The decoder fills a variant that is already set.
 	switch protoscan.FindField(body, transferFieldNumber, getAccountFieldNumber) {
 	case transferFieldNumber:
@@ -67,13 +123,30 @@ func (b *boundedBatch) appendOperation(body []byte) error {
 	return slot.operation.UnmarshalVTUnsafe(body)
 }
 
-// convertBatch returns the valid operations of batch as requests with their tags, and the others as rejections.
+// getTimeoutMs returns the timeout of the operations, which convertBatch checks.
+func (b *boundedBatch) getTimeoutMs(options *callOptions) uint32 {
+	return cmp.Or(b.batch.TimeoutMs, roundUpToMilliseconds(cmp.Or(options.timeout, DefaultTimeout)))
+}
+
+// estimateOperationSize returns the average memory of an operation in flight that the limits on their number do not bound.
+func (b *boundedBatch) estimateOperationSize(options *callOptions) int {
+	size := b.size + b.elementCount*elementCharge
+	// An operation with a token of its own gets a copy of the shared one.
+	sharedSize := min(len(options.token)+len(b.batch.ConsistencyToken), token.MaxElements*maxUnpaddedElementSize)
+	for _, operation := range b.batch.Operations {
+		if operation.ConsistencyToken != "" {
+			size += sharedSize
+		}
+	}
+	return size / max(1, len(b.batch.Operations))
+}
+
+// convertBatch returns the valid operations of message as requests with their tags, and the others as rejections.
 func (s *service) convertBatch(
-	batch *pb.OperationBatch, options *callOptions,
+	message *boundedBatch, options *callOptions,
 ) (requests []*wire.Request, tags []uint64, rejections []completion) {
+	batch, batchErr, timeoutMs := &message.batch, message.scanErr, message.getTimeoutMs(options)
 	batchToken := s.converter.newBatchToken(options.token, batch)
-	var batchErr error
-	timeoutMs := cmp.Or(batch.TimeoutMs, roundUpToMilliseconds(cmp.Or(options.timeout, DefaultTimeout)))
 	if int64(timeoutMs) > timing.MaxRequestTimeout.Milliseconds() {
 		batchErr = newFieldError("timeout_ms", timeoutMs, "the limit is %d", timing.MaxRequestTimeout.Milliseconds())
 	}
@@ -102,10 +175,12 @@ func (s *service) convertBatch(
 			slot.request.Payees = slot.payees[:]
 		}
 		err := batchErr
-		if !options.scope.Allows(scope) {
+		if scanErr := message.operationErrors[index]; scanErr != nil {
+			err = scanErr
+		} else if !options.scope.Allows(scope) {
 			err = options.requireScope(scope)
 		} else if err == nil {
-			err = s.converter.ConvertOperation(operation, &slot.request)
+			err = cmp.Or(s.converter.ConvertOperation(operation, &slot.request), s.converter.checkSecondRegion(&slot.request))
 		}
 		if err == nil {
 			err = s.converter.attachToken(batchToken, operation, &slot.request)

@@ -33,7 +33,7 @@ func FuzzBoundedBatchMatchesGeneratedDecoder(f *testing.F) {
 		var actual boundedBatch
 		require.NoError(t, actual.UnmarshalVT(previous))
 		input := append([]byte(nil), data...)
-		if actual.UnmarshalVT(input) == nil && actual.operationCount <= MaxBatchOperations {
+		if actual.UnmarshalVT(input) == nil && actual.operationCount <= MaxBatchOperations && actual.scanErr == nil && actual.operationErrors == nil {
 			clear(input) // gRPC reuses its buffer.
 			require.NoError(t, expected.UnmarshalVT(data))
 			requireProtoEqual(t, &expected, &actual.batch)

@@ -19,10 +19,12 @@ type method struct {
 	implementation any
 	unary          grpc.MethodHandler
 	stream         grpc.StreamHandler
-	// isPublic means that the method needs no token.
-	isPublic bool
+	// isPublic means that the method needs no token. isDiagnostic is that of authenticateRequest.
+	isPublic, isDiagnostic bool
 	// inline is the method's value in inlineMethods, or nil.
 	inline *inlineMethod
+	// schema is that of the request of a unary method of the Ledger service, or nil.
+	schema *messageSchema
 }
 
 // protocol is the part of a call that differs between gRPC and JSON.
@@ -64,7 +66,7 @@ func (c *call) open(s *service, request *httpio.Request, method *method, protoco
 	if method != nil && method.isPublic {
 		return nil
 	}
-	err := s.parseOptions(request.GetHeader, &c.options)
+	err := s.authenticateRequest(request.GetHeader, &c.options, method != nil && method.isDiagnostic)
 	if c.options.isAuthenticated() {
 		request.MarkAuthenticated()
 	}
@@ -97,6 +99,7 @@ func (c *call) invokeUnary(body []byte) {
 		return
 	}
 	c.body = append(c.body, body...)
+	c.request.AddCharge(len(body)) // The decoded message has copies of the strings.
 	c.runBlocking(c.callMethod)
 }
 
@@ -108,7 +111,7 @@ func (c *call) callMethod(ctx context.Context) (any, error) {
 func (c *call) decodeBody(message any) error {
 	body := c.body
 	c.body = nil
-	return c.protocol.decodeRequest(body, message)
+	return c.service.decodeSlots.runDecoder(len(body), func() error { return c.protocol.decodeRequest(body, message) })
 }
 
 // runBlocking responds with the result of work, which runs on a new goroutine with a context that ends with the call.
@@ -134,8 +137,20 @@ func (c *call) runBlocking(work func(ctx context.Context) (any, error)) {
 // recoverFromPanic must be deferred.
 func (c *call) recoverFromPanic() {
 	if failure := recover(); failure != nil {
-		c.service.logger.Error("a client's request caused a panic", "target", c.request.Target, "panic", failure, "stack", string(debug.Stack()))
-		c.protocol.sendResponse(nil, status.Error(codes.Internal, "the request failed inside the node, whose log has the cause"))
+		c.protocol.sendResponse(nil, c.service.reportPanic(c.request.Target, failure))
+	}
+}
+
+// reportPanic returns the client's error. It must be called by a deferred function.
+func (s *service) reportPanic(target string, failure any) error {
+	s.logger.Error("a client's request caused a panic", "target", target, "panic", failure, "stack", string(debug.Stack()))
+	return status.Error(codes.Internal, "the request failed inside the node, whose log has the cause")
+}
+
+// addCharge is httpio.Request.AddCharge. It does nothing for a nil call.
+func (c *call) addCharge(size int) {
+	if c != nil && size != 0 {
+		c.request.AddCharge(size)
 	}
 }
 
@@ -151,10 +166,13 @@ func (c *call) Cancel() {
 
 var errCanceled = status.FromContextError(context.Canceled).Err()
 
-// convertBodyError returns the status for a body that has not arrived whole, and is not too large.
+// convertBodyError returns the status for a body that has not arrived whole, and is not too large. A late one says nothing about an earlier attempt.
 func convertBodyError(err error) error {
-	if errors.Is(err, httpio.ErrCanceled) {
+	switch {
+	case errors.Is(err, httpio.ErrCanceled):
 		return errCanceled
+	case errors.Is(err, httpio.ErrBodyTimeout):
+		return status.Errorf(codes.Unavailable, "the request's body has not arrived within %v; retry with the same ID", httpio.BodyTimeout)
 	}
-	return status.Errorf(codes.InvalidArgument, "invalid request body: expected the whole body within %v", httpio.BodyTimeout)
+	return status.Errorf(codes.InvalidArgument, "invalid request body: %v", err)
 }

@@ -73,6 +73,7 @@ func (c *call) receiveSlot(hasSlot bool) {
 type admissionTask struct{ *call }
 
 func (t admissionTask) Run() {
+	defer t.recoverFromPanic()
 	if err := t.service.checkToken(&t.options); err != nil {
 		t.service.queue.releaseSlot()
 		t.finishInline(nil, err)

@@ -154,7 +154,7 @@ func (c *Converter) convertPayees(payees []*pb.Payee, target *wire.Request) erro
 		if err := c.validateListedPayee(target, index); err != nil {
 			field := fmt.Sprintf("payees[%d]", index)
 			details := &pb.ErrorDetails{Cause: pb.ErrorCause_invalid_field, Field: field + "." + pb.FindErrorDetails(err).GetField()}
-			return &detailedError{codes.InvalidArgument, field + ": " + err.Error(), details}
+			return keepRegionCount(err, &detailedError{codes.InvalidArgument, field + ": " + err.Error(), details})
 		}
 		target.Amount += payee.Amount
 	}
@@ -185,7 +185,7 @@ func (c *Converter) ConvertBatchGetAccounts(source *pb.BatchGetAccountsRequest, 
 	}
 	for index, id := range target.Accounts {
 		if err := c.checkID(id); err != nil {
-			return newFieldError(fmt.Sprintf("ids[%d]", index), id, "%v", err)
+			return keepRegionCount(err, newFieldError(fmt.Sprintf("ids[%d]", index), id, "%v", err))
 		}
 	}
 	return nil
@@ -298,7 +298,7 @@ func validateAmount(amount int64) error {
 
 func (c *Converter) validateID(field, id string) error {
 	if err := c.checkID(id); err != nil {
-		return newFieldError(field, id, "%v", err)
+		return keepRegionCount(err, newFieldError(field, id, "%v", err))
 	}
 	return nil
 }
@@ -308,10 +308,11 @@ func (c *Converter) checkID(id string) error {
 	if err := ids.ValidateName(name); err != nil {
 		return err
 	}
-	if _, found := c.getRunningCluster().FindCommittedRegion(region); found {
+	cluster := c.getRunningCluster()
+	if _, found := cluster.FindCommittedRegion(region); found {
 		return nil
 	}
-	return fmt.Errorf("unknown region prefix, expected one of %s", c.formatRegionNames())
+	return dependOnRegions(fmt.Errorf("unknown region prefix, expected one of %s", c.formatRegionNames()), cluster)
 }
 
 func (c *Converter) formatRegionNames() string {

@@ -70,7 +70,7 @@ func FuzzOperationBatch(f *testing.F) {
 		if message.UnmarshalVT(data) != nil || message.operationCount > MaxBatchOperations {
 			return
 		}
-		requests, _, rejections := s.convertBatch(&message.batch, &callOptions{scope: config.ScopeWrite})
+		requests, _, rejections := s.convertBatch(&message, &callOptions{scope: config.ScopeWrite})
 		require.Len(t, message.batch.Operations, len(requests)+len(rejections))
 		for _, request := range requests {
 			if request.Operation == wire.Operation_TRANSFER {

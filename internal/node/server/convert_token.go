@@ -36,23 +36,35 @@ func (c *Converter) getServedCluster() *config.Cluster {
 
 // ValidateToken returns an error that names field, unless text has only consistency tokens of this cluster.
 func (c *Converter) ValidateToken(field, text string) error {
+	_, err := c.normalizeToken(field, text)
+	return err
+}
+
+// maxUnpaddedElementSize exceeds the usual size of an element with its separator.
+const maxUnpaddedElementSize = 64
+
+// normalizeToken is ValidateToken, and returns text without long runs of separators or spaces. Each read parses and sends its token's text.
+func (c *Converter) normalizeToken(field, text string) (string, error) {
 	if text == "" {
-		return nil
+		return "", nil
 	}
 	var buffer tokenBuffer
 	sent, err := token.Token{Positions: buffer[:0]}.AppendParsed(text)
 	if err != nil {
-		return newFieldError(field, text, "%v", err)
+		return "", newFieldError(field, text, "%v", err)
+	}
+	if len(text) > maxUnpaddedElementSize*sent.CountElements() {
+		text = sent.String()
 	}
 	cluster := c.getRunningCluster()
 	isForeignVector := func(vector token.Vector) bool { return cluster.IsForeignVector(vector, time.Now()) }
 	if !slices.ContainsFunc(sent.Positions, cluster.IsForeignPosition) && !slices.ContainsFunc(sent.Vectors, isForeignVector) {
-		return nil
+		return text, nil
 	}
 	var own, foreign token.Token
 	own.Positions, foreign.Positions = partitionElements(sent.Positions, cluster.IsForeignPosition)
 	own.Vectors, foreign.Vectors = partitionElements(sent.Vectors, isForeignVector)
-	return &detailedError{
+	return "", &detailedError{
 		code: codes.InvalidArgument, message: fmt.Sprintf("invalid %s %s: another cluster has issued it", field, quoteValue(text)),
 		details: &pb.ErrorDetails{Cause: pb.ErrorCause_token_foreign, RejectedToken: foreign.String(), ReplacementToken: own.String()},
 	}
@@ -77,8 +89,8 @@ type batchToken struct {
 }
 
 func (c *Converter) newBatchToken(streamToken string, batch *pb.OperationBatch) batchToken {
-	text := token.Join(streamToken, batch.ConsistencyToken)
-	return batchToken{text, c.ValidateToken("consistency_token", text), batch.SeparateTokens}
+	text, err := c.normalizeToken("consistency_token", token.Join(streamToken, batch.ConsistencyToken))
+	return batchToken{text, err, batch.SeparateTokens}
 }
 
 // attachToken sets the consistency token of target, which has been converted from source.
@@ -86,11 +98,12 @@ func (c *Converter) attachToken(shared batchToken, source *pb.Operation, target 
 	if shared.isSeparate && target.IsWrite() {
 		return nil
 	}
-	target.ConsistencyToken = token.Join(shared.text, source.ConsistencyToken)
-	if target.OmitsSentToken = shared.isSeparate && target.ConsistencyToken != ""; source.ConsistencyToken == "" {
-		return shared.err
+	err := shared.err
+	if target.ConsistencyToken = shared.text; err == nil && source.ConsistencyToken != "" {
+		target.ConsistencyToken, err = c.normalizeToken("consistency_token", token.Join(shared.text, source.ConsistencyToken))
 	}
-	return c.ValidateToken("consistency_token", target.ConsistencyToken)
+	target.OmitsSentToken = shared.isSeparate && target.ConsistencyToken != ""
+	return err
 }
 
 // findTokenTimestamp returns the highest timestamp of region in a valid token.

@@ -30,6 +30,8 @@ import (
 const MaxMessageSize = 4 << 20
 
 const (
+	// maxPublicMessageSize is MaxMessageSize for a method that needs no token.
+	maxPublicMessageSize = 1 << 10
 	// messagePrefixSize is that of the compression flag and the length before each message.
 	messagePrefixSize = 5
 	// maxUnreadStreamSize is the size of unread responses above which a stream receives no further message.
@@ -60,6 +62,12 @@ func newGRPCRouter(service *service) *grpcRouter {
 	pb.RegisterLedgerServer(router, service)
 	healthpb.RegisterHealthServer(router, &healthService{service: service})
 	reflection.Register(router)
+	ledger := pb.File_api_escrowdb_v1_ledger_proto.Services().ByName("Ledger")
+	for index := range ledger.Methods().Len() {
+		if descriptor := ledger.Methods().Get(index); !descriptor.IsStreamingClient() {
+			router.methods["/"+string(ledger.FullName())+"/"+string(descriptor.Name())].schema = requestSchemas[descriptor.Input()]
+		}
+	}
 	return router
 }
 
@@ -69,7 +77,8 @@ func (r *grpcRouter) RegisterService(description *grpc.ServiceDesc, implementati
 	prefix, isPublic := "/"+description.ServiceName+"/", description.ServiceName == healthpb.Health_ServiceDesc.ServiceName
 	for _, unary := range description.Methods {
 		r.methods[prefix+unary.MethodName] = &method{
-			implementation: implementation, unary: unary.Handler, isPublic: isPublic, inline: inlineMethods[unary.MethodName],
+			implementation: implementation, unary: unary.Handler, isPublic: isPublic, isDiagnostic: unary.MethodName == "GetStatus",
+			inline: inlineMethods[unary.MethodName],
 		}
 	}
 	for _, stream := range description.Streams {
@@ -102,7 +111,7 @@ func (r *grpcRouter) openCall(request *httpio.Request) httpio.Call {
 		c.sendResponse(nil, err)
 		return nil
 	case c.method.unary != nil:
-		request.MaxBodySize = messagePrefixSize + MaxMessageSize
+		request.MaxBodySize = messagePrefixSize + c.getMaxMessageSize()
 	default:
 		request.IsStreamed = true
 		c.runBlocking(c.serveStream)
@@ -134,14 +143,21 @@ func parseGRPCTimeout(text string) (time.Duration, error) {
 	return min(time.Duration(count), maxTimeout/unit) * unit, nil
 }
 
+func (c *grpcCall) getMaxMessageSize() int {
+	if c.method.isPublic {
+		return maxPublicMessageSize
+	}
+	return MaxMessageSize
+}
+
 // parseMessagePrefix returns the size of the message that follows.
-func parseMessagePrefix(prefix []byte) (int, error) {
-	switch size := binary.BigEndian.Uint32(prefix[1:]); {
+func (c *grpcCall) parseMessagePrefix(prefix []byte) (int, error) {
+	switch size, maxSize := binary.BigEndian.Uint32(prefix[1:]), c.getMaxMessageSize(); {
 	case prefix[0] != 0:
 		return 0, status.Error(codes.Unimplemented, "the request message is compressed, expected no compression")
-	case size > MaxMessageSize:
+	case size > uint32(maxSize):
 		// RESOURCE_EXHAUSTED, which gRPC libraries return here, would tell the client to retry.
-		return 0, status.Errorf(codes.InvalidArgument, "the request message has %d bytes, and the limit is %d", size, MaxMessageSize)
+		return 0, status.Errorf(codes.InvalidArgument, "the request message has %d bytes, and the limit is %d", size, maxSize)
 	default:
 		return int(size), nil
 	}
@@ -155,7 +171,7 @@ func (c *grpcCall) HandleBody(body []byte, err error) {
 		c.sendResponse(nil, convertBodyError(err))
 	} else if len(body) < messagePrefixSize {
 		c.sendResponse(nil, errMessageCount)
-	} else if size, err := parseMessagePrefix(body); err != nil {
+	} else if size, err := c.parseMessagePrefix(body); err != nil {
 		c.sendResponse(nil, err)
 	} else if size != len(body)-messagePrefixSize {
 		c.sendResponse(nil, errMessageCount)
@@ -165,16 +181,24 @@ func (c *grpcCall) HandleBody(body []byte, err error) {
 }
 
 // decodeRequest prefers a message's vtprotobuf methods.
-func (*grpcCall) decodeRequest(body []byte, message any) (err error) {
+func (c *grpcCall) decodeRequest(body []byte, message any) (err error) {
+	if c.method.schema != nil {
+		elementCount, err := c.method.schema.scanMessage(body)
+		if err != nil {
+			return c.service.metrics.countRejection(err)
+		} else if len(body) > maxInlineBodySize {
+			c.addCharge(elementCount * elementCharge)
+		}
+	}
 	if fast, isFast := message.(interface{ UnmarshalVT([]byte) error }); isFast {
 		err = fast.UnmarshalVT(body)
 	} else {
 		err = proto.Unmarshal(body, message.(proto.Message))
 	}
-	if err != nil {
+	if _, isStatus := status.FromError(err); !isStatus {
 		return status.Errorf(codes.InvalidArgument, "invalid request message: %v", err)
 	}
-	return nil
+	return err
 }
 
 // appendMessage appends message with its prefix.
@@ -305,7 +329,7 @@ func (s grpcStream) RecvMsg(message any) error {
 	} else if err != nil {
 		return convertStreamError(err)
 	}
-	size, err := parseMessagePrefix(prefix)
+	size, err := s.call.parseMessagePrefix(prefix)
 	if err != nil {
 		return err
 	}
@@ -316,7 +340,11 @@ func (s grpcStream) RecvMsg(message any) error {
 	if err != nil {
 		return convertStreamError(err)
 	}
-	return s.call.decodeRequest(body, message)
+	if size > maxInlineBodySize {
+		request.AddCharge(size)
+		defer request.AddCharge(-size)
+	}
+	return s.call.service.decodeSlots.runDecoder(size, func() error { return s.call.decodeRequest(body, message) })
 }
 
 func convertStreamError(err error) error {

@@ -61,9 +61,9 @@ type callOptions struct {
 type callOptionsKey struct{}
 
 // parseHeaders returns ctx with the callOptions of a request that has no call.
-func (s *service) parseHeaders(ctx context.Context, getValues func(name string) []string) (context.Context, error) {
+func (s *service) parseHeaders(ctx context.Context, getValues func(name string) []string, isDiagnostic bool) (context.Context, error) {
 	options := new(callOptions)
-	return context.WithValue(ctx, callOptionsKey{}, options), s.parseOptions(getValues, options)
+	return context.WithValue(ctx, callOptionsKey{}, options), s.authenticateRequest(getValues, options, isDiagnostic)
 }
 
 // parseOptions authenticates a call and fills options. It runs before the body is read.
@@ -79,8 +79,7 @@ func (s *service) parseOptions(getValues func(name string) []string, options *ca
 				cluster.GetNodeOrTombstone(s.node).Name, cluster.Regions[ownRegion].Name, name)
 		}
 	}
-	options.token = strings.Join(getValues(tokenHeader), ",")
-	if err = s.converter.ValidateToken(tokenHeader, options.token); err != nil {
+	if options.token, err = s.converter.normalizeToken(tokenHeader, strings.Join(getValues(tokenHeader), ",")); err != nil {
 		return err
 	}
 	for _, text := range getValues(timeoutHeader) {

@@ -29,6 +29,9 @@ func (s *service) checkReadiness(ctx context.Context) error {
 	if cause := nodeStatus.GetWithdrawalCause(); cause != "" {
 		return errors.New("the gateway is withdrawn, and still answers requests: " + cause)
 	}
+	if err == nil && nodeStatus.GetServing() && !s.hasCurrentConfiguration() {
+		return errOutdatedConfiguration
+	}
 	if err == nil && !nodeStatus.GetServing() {
 		return errors.New("the node is loading its shards, has a failed disk, or knows no leader in its region")
 	}

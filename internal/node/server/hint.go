@@ -72,10 +72,11 @@ func probeClient(ctx context.Context, source *call, deadline time.Time) error {
 // ConvertPlacementHint converts to a SET_HINT request.
 func (c *Converter) ConvertPlacementHint(source *pb.PlacementHint, target *wire.Request) error {
 	target.Operation, target.Account = wire.Operation_SET_HINT, source.GetAccountId()
-	region, found := c.getRunningCluster().FindCommittedRegion(cmp.Or(source.GetRegion(), c.cluster.Regions[c.region].Name))
+	cluster := c.getRunningCluster()
+	region, found := cluster.FindCommittedRegion(cmp.Or(source.GetRegion(), c.cluster.Regions[c.region].Name))
 	switch {
 	case !found:
-		return newFieldError("region", source.GetRegion(), "expected a region of the cluster")
+		return dependOnRegions(newFieldError("region", source.GetRegion(), "expected a region of the cluster"), cluster)
 	case source.GetAmount() < 0:
 		return newFieldError("amount", source.GetAmount(), "must not be negative")
 	case source.GetDurationSeconds() > MaxHintSeconds:

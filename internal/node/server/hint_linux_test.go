@@ -66,7 +66,7 @@ func TestHintOverHTTP1IsPostedOnlyIfItsClientIsStillThere(t *testing.T) {
 	connection := dialJSON(t, f)
 	responses := bufio.NewReader(connection)
 	sendHint := func(timeout time.Duration) {
-		_, err := fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nAuthorization: %s\r\nRequest-Timeout: %s\r\nContent-Length: 2\r\n\r\n{}", hintPath, f.writeHeader, timeout)
+		_, err := fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: node\r\nAuthorization: %s\r\nRequest-Timeout: %s\r\nContent-Length: 2\r\n\r\n{}", hintPath, f.writeHeader, timeout)
 		require.NoError(t, err)
 	}
 	readStatus := func() int {
@@ -104,7 +104,7 @@ func TestHintOverHTTP2IsPostedOnlyIfItsClientStillWaits(t *testing.T) {
 	// sendHint returns the status of the response, or "" for none. It calls handlePing for each ping of the node.
 	sendHint := func(streamID uint32, timeout time.Duration, handlePing func(payload [8]byte) (awaitsResponse bool)) string {
 		block.Reset()
-		for _, field := range [][2]string{{":method", "POST"}, {":path", hintPath}, {"authorization", f.writeHeader}, {"request-timeout", timeout.String()}} {
+		for _, field := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", hintPath}, {"authorization", f.writeHeader}, {"request-timeout", timeout.String()}} {
 			require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 		}
 		require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true}))
@@ -124,7 +124,12 @@ func TestHintOverHTTP2IsPostedOnlyIfItsClientStillWaits(t *testing.T) {
 		require.NoError(t, framer.WritePing(true, payload))
 		return false
 	}))
-	require.Equal(t, "504", sendHint(3, hintTimeout, func([8]byte) bool { return true }))
+	var latePayload [8]byte
+	require.Equal(t, "504", sendHint(3, hintTimeout, func(payload [8]byte) bool {
+		latePayload = payload
+		return true
+	}))
+	require.NoError(t, framer.WritePing(true, latePayload))
 	require.Empty(t, posted)
 	require.Equal(t, "200", sendHint(5, time.Minute, func(payload [8]byte) bool {
 		require.NoError(t, framer.WritePing(true, payload))

@@ -113,7 +113,9 @@ func TestInvalidRequestsAreNotExecuted(t *testing.T) {
 		var decoded struct{ Message string }
 		require.NoError(t, json.Unmarshal([]byte(responseBody), &decoded))
 		require.Contains(t, decoded.Message, expectedMessage)
-		require.Nil(t, backend.getLastRequest())
+		if submitted := backend.getLastRequest(); submitted != nil {
+			requireProtoEqual(t, f.server.service.newLeaderProbe(submitted.TimeoutMs), submitted)
+		}
 	}
 	for amount, expectedMessage := range map[string]string{
 		`0`: "amount 0", `"-1"`: "amount -1", `null`: "amount 0", `1.5`: `amount 1.5:`, `"100.00"`: `amount "100.00"`,

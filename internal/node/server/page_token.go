@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -40,10 +41,13 @@ func (c *Converter) formatTokenOf(issuer tokenIssuer, payload []byte, scope stri
 // splitToken does not verify the hash.
 func (c *Converter) splitToken(text string) (issuer tokenIssuer, payload []byte, isWellFormed bool) {
 	data, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(data) <= 1+tokenHashSize || int(data[0]&^hasHistoryIDBit) >= len(c.getRunningCluster().Regions) {
+	if err != nil || len(data) <= 1+tokenHashSize {
 		return issuer, nil, false
 	}
 	issuer.region, payload = int(data[0]&^hasHistoryIDBit), data[1:len(data)-tokenHashSize]
+	if issuer.region >= len(c.getRunningCluster().Regions) {
+		return issuer, nil, false
+	}
 	if data[0]&hasHistoryIDBit != 0 {
 		var size int
 		issuer.historyID, size = binary.Uvarint(payload)
@@ -53,9 +57,14 @@ func (c *Converter) splitToken(text string) (issuer tokenIssuer, payload []byte,
 }
 
 func (c *Converter) parseToken(field, text, scope string) ([]byte, error) {
+	cluster := c.getRunningCluster()
 	issuer, payload, isWellFormed := c.splitToken(text)
 	if !isWellFormed {
-		return nil, newFieldError(field, text, "expected the next_%s of an earlier response", field)
+		err := newFieldError(field, text, "expected the next_%s of an earlier response", field)
+		if issuer.region >= len(cluster.Regions) && issuer.region < config.MaxRegions {
+			err = dependOnRegions(err, cluster)
+		}
+		return nil, err
 	}
 	if regions := c.getRunningCluster().Regions; issuer.region != c.region {
 		return nil, newFieldError(field, text, "it is valid in region %s only, and this is region %s", regions[issuer.region].Name, regions[c.region].Name)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 var errTokenRevoked = status.Error(codes.Unauthenticated, "the Authorization token of this call has expired or was revoked")
@@ -108,4 +109,10 @@ func (s revocableStream) RecvMsg(message any) error {
 		return err
 	}
 	return s.service.checkToken(getCallOptions(s.Context()))
+}
+
+// isRead reports whether request changes nothing. Its token is checked again before its result leaves, since it may have waited for later
+// writes. Any other request may have been executed, which an authorization error would deny.
+func isRead(request *wire.Request) bool {
+	return !request.IsWrite() && request.Operation != wire.Operation_SET_HINT
 }

@@ -46,7 +46,7 @@ func TestTokenThatExpiresInTheCallQueueExecutesNothing(t *testing.T) {
 		header := http.Header{authorizationHeader: {"Bearer " + cluster.AddToken("expiring", config.ScopeWrite)}}
 		cluster.Tokens[0].ExpireTime = time.Now().Add(100 * time.Millisecond)
 		s.cluster.Store(cluster)
-		ctx, err := s.parseHeaders(t.Context(), header.Values)
+		ctx, err := s.parseHeaders(t.Context(), header.Values, false)
 		require.NoError(t, err)
 		s.queue.setAdmission(1, time.Millisecond)
 		require.True(t, s.queue.tryAcquireSlot(1))
@@ -104,7 +104,7 @@ func TestTokenExpiresByTheClusterTime(t *testing.T) {
 		cluster.Tokens[0].ExpireTime, s.backend = time.Now().Add(time.Hour), backend
 		s.cluster.Store(cluster)
 		s.announceReload()
-		ctx, err := s.parseHeaders(t.Context(), header.Values)
+		ctx, err := s.parseHeaders(t.Context(), header.Values, false)
 		require.NoError(t, err)
 		var isStreamEnded atomic.Bool
 		go s.watchToken(ctx, func() { isStreamEnded.Store(true) })
@@ -112,7 +112,7 @@ func TestTokenExpiresByTheClusterTime(t *testing.T) {
 		require.False(t, isStreamEnded.Load())
 
 		backend.lag.Store(int64(time.Hour))
-		_, err = s.parseHeaders(t.Context(), header.Values)
+		_, err = s.parseHeaders(t.Context(), header.Values, false)
 		require.Equal(t, codes.Unauthenticated, status.Code(err))
 		require.ErrorIs(t, s.authorizeCall(ctx, config.ScopeRead), errTokenRevoked)
 		time.Sleep(2 * time.Second)

@@ -24,10 +24,11 @@ func (c *Converter) ConvertSetRightsRegions(source *pb.SetRightsRegionsRequest, 
 }
 
 func (c *Converter) convertRightsRegions(names []string, target *wire.Request) error {
+	cluster := c.getRunningCluster()
 	for index, name := range names {
-		region, found := c.getRunningCluster().FindCommittedRegion(name)
+		region, found := cluster.FindCommittedRegion(name)
 		if !found {
-			return newFieldError(fmt.Sprintf("rights_regions[%d]", index), name, "expected one of %s", c.formatRegionNames())
+			return dependOnRegions(newFieldError(fmt.Sprintf("rights_regions[%d]", index), name, "expected one of %s", c.formatRegionNames()), cluster)
 		}
 		if first := slices.Index(names, name); first < index {
 			return newFieldError(fmt.Sprintf("rights_regions[%d]", index), name, "duplicates rights_regions[%d]", first)

@@ -15,6 +15,8 @@ import (
 // scopePublic marks a route that needs no token.
 const scopePublic config.Scope = 0
 
+const metricsPattern = "GET /metrics"
+
 // route is an HTTP route that ledger.proto does not declare.
 type route struct {
 	pattern string
@@ -34,7 +36,7 @@ func (s *service) listRoutes(tlsConfig *tls.Config, logger *slog.Logger) []route
 		{"GET /openapi.json", scopePublic, func(writer http.ResponseWriter, _ *http.Request) {
 			writeJSON(writer, http.StatusOK, api.OpenAPIDocument)
 		}},
-		{"GET /metrics", metricsScope, newMetricsHandler(s, logger).ServeHTTP},
+		{metricsPattern, metricsScope, newMetricsHandler(s, logger).ServeHTTP},
 		{"GET " + statementCSVPath, config.ScopeRead, s.serveStatementCSV},
 		{"GET /{$}", scopePublic, console.ServeFile},
 		{"GET /console/{file}", scopePublic, console.ServeFile},
@@ -49,7 +51,7 @@ func (s *service) protectRoute(r route) http.HandlerFunc {
 		return r.handler
 	}
 	return func(writer http.ResponseWriter, request *http.Request) {
-		ctx, err := s.parseHeaders(request.Context(), request.Header.Values)
+		ctx, err := s.parseHeaders(request.Context(), request.Header.Values, r.pattern == metricsPattern)
 		if err == nil {
 			httpio.MarkAuthenticated(writer)
 			err = getCallOptions(ctx).requireScope(r.scope)

@@ -79,12 +79,13 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 		converter:    NewConverter(o.Cluster, o.Node.Region()),
 		backend:      o.Backend,
 		applyCluster: o.ApplyCluster, olderHistory: o.OlderHistory,
-		stopping:  stopping,
-		node:      o.Node,
-		startTime: time.Now(),
-		metrics:   newRequestMetrics(),
-		logger:    o.Logger,
-		pacer:     cmp.Or(o.Pacer, new(pace.Pacer)),
+		stopping:    stopping,
+		node:        o.Node,
+		startTime:   time.Now(),
+		metrics:     newRequestMetrics(),
+		logger:      o.Logger,
+		decodeSlots: newDecodeSlots(),
+		pacer:       cmp.Or(o.Pacer, new(pace.Pacer)),
 	}
 	service.slowRequests.logger = o.Logger
 	service.metrics.stalls = o.Stalls

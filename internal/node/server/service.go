@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -40,6 +41,7 @@ type service struct {
 	delayedRejectionCount atomic.Int64
 	rejections            rejectionSchedule
 	lastLimitError        atomic.Pointer[limitError]
+	decodeSlots           decodeSlots
 	slowRequests          slowRequestLog
 }
 
@@ -120,8 +122,8 @@ func executeUnary[Message, Result any](
 		return nil, s.metrics.countRejection(err)
 	}
 	request := &wire.Request{ConsistencyToken: options.token, Client: options.client}
-	if err := convert(message, request); err != nil {
-		return nil, s.metrics.countRejection(err)
+	if err := cmp.Or(convert(message, request), s.converter.checkSecondRegion(request)); err != nil {
+		return nil, s.rejectCall(ctx, err)
 	}
 	request.SetTokenName(options.tokenName)
 	if inline, isInline := ctx.(*call); isInline {
@@ -171,6 +173,9 @@ func (s *service) finishCall(ctx context.Context, request *wire.Request, respons
 		err = s.converter.ConvertFeedError(request, response)
 	}
 	s.metrics.observeRequests(class, time.Since(startTime), 1)
+	if response != nil && !isRejection(response.Code) && isRead(request) {
+		err = cmp.Or(s.checkToken(getCallOptions(ctx)), err)
+	}
 	if err == nil {
 		s.setTimingHeader(ctx, request, response, startTime)
 	}

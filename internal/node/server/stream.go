@@ -23,6 +23,8 @@ const (
 	// These keep a message of results below gRPC's default receive limit of 4 MiB.
 	maxResultsPerMessage     = 512
 	maxResultBytesPerMessage = 2 << 20
+	// maxIdleCompletions is the capacity of a list of completions that a stream keeps while it has no operation in flight.
+	maxIdleCompletions = 64
 )
 
 // LeaderTracker is a Backend that knows when a shard's leader changes.
@@ -39,6 +41,8 @@ type completion struct {
 	err      error
 	// startTime is the server's uptime when the batch arrived.
 	startTime time.Duration
+	// charge is the operation's part of the stream's httpio.Request.AddCharge.
+	charge int
 }
 
 // executeStream serves one Execute call with two goroutines.
@@ -109,11 +113,18 @@ func (e *executeStream) closeInput(reason error) {
 	e.receiverReady.Signal()
 }
 
-func (e *executeStream) receiveBatches() error {
+func (e *executeStream) receiveBatches() (err error) {
+	defer func() {
+		if failure := recover(); failure != nil {
+			err = e.service.reportPanic(pb.Ledger_Execute_FullMethodName, failure)
+			getCallOptions(e.stream.Context()).call.Cancel() // The operations of the last batch have no results.
+		}
+	}()
 	options := getCallOptions(e.stream.Context())
 	var message boundedBatch
 	var activity pace.Stream
 	for {
+		message.releaseMemory()
 		if err := e.stream.RecvMsg(&message); err != nil {
 			return err
 		}
@@ -121,6 +132,8 @@ func (e *executeStream) receiveBatches() error {
 		if message.operationCount > MaxBatchOperations {
 			return newFieldError("operations length", message.operationCount, "the limit is %d", MaxBatchOperations)
 		}
+		charge := message.estimateOperationSize(options)
+		options.call.addCharge(charge * len(message.batch.Operations))
 		if err := e.reserveCapacity(len(message.batch.Operations)); err != nil {
 			return err
 		}
@@ -133,15 +146,16 @@ func (e *executeStream) receiveBatches() error {
 			e.scheduleProbeAnswer()
 			continue
 		}
-		requests, tags, rejections := e.service.convertBatch(&message.batch, options)
-		if len(rejections) > 0 {
-			e.appendCompletions(advice.BatchInterval > 0, rejections...)
+		requests, tags, rejections := e.service.convertBatch(&message, options)
+		for index := range rejections {
+			rejections[index].charge = charge
 		}
+		e.rejectOperations(advice.BatchInterval > 0, rejections, message.getTimeoutMs(options))
 		if len(requests) > 0 {
 			var hasResult atomic.Bool
 			e.service.backend.Submit(requests, e.service.startTime.Add(startTime), func(index int, response *wire.Response) {
 				isUrgent := advice.IsUrgent(requests[index], response, !hasResult.Swap(true))
-				e.appendCompletions(isUrgent, completion{tag: tags[index], request: requests[index], response: response, startTime: startTime})
+				e.appendCompletions(isUrgent, completion{tag: tags[index], request: requests[index], response: response, startTime: startTime, charge: charge})
 			})
 		}
 	}
@@ -190,6 +204,9 @@ func (e *executeStream) exchangeCompletions(sent []completion, interval time.Dur
 	defer e.mutex.Unlock()
 	e.inFlightCount -= len(sent)
 	e.receiverReady.Signal()
+	if e.inFlightCount == 0 && max(cap(sent), cap(e.completions)) > maxIdleCompletions {
+		sent, e.completions = nil, nil
+	}
 	for len(e.completions) == 0 && !e.isProbePending {
 		if e.closeReason != nil && e.inFlightCount == 0 {
 			return nil, e.closeReason
@@ -233,31 +250,47 @@ func (e *executeStream) waitForSignal(timeout time.Duration) {
 func (e *executeStream) sendResults() error {
 	ctx := e.stream.Context()
 	defer context.AfterFunc(ctx, func() { e.closeInput(status.FromContextError(ctx.Err()).Err()) })()
-	renderer := resultRenderer{converter: e.service.converter}
-	interval := getCallOptions(ctx).batchInterval
+	options := getCallOptions(ctx)
 	var completions []completion
 	for {
 		var err error
-		if completions, err = e.exchangeCompletions(completions, interval); err != nil {
+		if completions, err = e.exchangeCompletions(completions, options.batchInterval); err != nil {
 			return err
 		}
 		e.service.metrics.observeCompletions(completions, e.service.getUptime())
 		e.service.finishStreamTimings(completions)
-		renderer.retryDelay = e.service.queue.getRetryDelay()
 		advice := e.advice.Load()
 		for range e.unansweredProbeCount.Swap(0) {
 			if err := e.sendMessage(&pb.ResultBatch{}, advice); err != nil {
 				return err
 			}
 		}
-		for unsent := completions; len(unsent) > 0; {
-			count := countMessageResults(unsent)
-			if err := e.sendMessage(renderer.renderResults(unsent[:count]), advice); err != nil {
-				return err
-			}
-			unsent = unsent[count:]
+		if err := e.sendCompletions(completions, advice, options); err != nil {
+			return err
 		}
 	}
+}
+
+func (e *executeStream) sendCompletions(completions []completion, advice *pace.Advice, options *callOptions) error {
+	tokenErr, charge := e.service.checkToken(options), 0
+	for index := range completions {
+		finished := &completions[index]
+		if charge += finished.charge; tokenErr != nil && finished.err == nil && isRead(finished.request) {
+			finished.err = tokenErr
+		}
+	}
+	options.call.addCharge(-charge)
+	renderer := rendererPool.Get().(*resultRenderer)
+	defer rendererPool.Put(renderer)
+	renderer.converter, renderer.retryDelay = e.service.converter, e.service.queue.getRetryDelay()
+	for len(completions) > 0 {
+		count := countMessageResults(completions)
+		if err := e.sendMessage(renderer.renderResults(completions[:count]), advice); err != nil {
+			return err
+		}
+		completions = completions[count:]
+	}
+	return nil
 }
 
 func (e *executeStream) sendMessage(message *pb.ResultBatch, advice *pace.Advice) error {

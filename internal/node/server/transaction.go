@@ -52,10 +52,10 @@ func (c *Converter) validateLastLeg(list []*pb.LegOutcome) error {
 	index := len(list) - 1
 	leg, earlier := list[index], list[:index]
 	if err := c.checkID(leg.From); err != nil {
-		return newLegError(index, "from", leg.From, "%v", err)
+		return keepRegionCount(err, newLegError(index, "from", leg.From, "%v", err))
 	}
 	if err := c.checkID(leg.To); err != nil {
-		return newLegError(index, "to", leg.To, "%v", err)
+		return keepRegionCount(err, newLegError(index, "to", leg.To, "%v", err))
 	}
 	source := leg.RemainderOf
 	switch {

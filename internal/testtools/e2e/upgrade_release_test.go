@@ -16,10 +16,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 const (
@@ -235,4 +240,21 @@ func TestBackfillCompletesBetweenReleases(t *testing.T) {
 		}
 		require.Contains(t, string(logs), "net changes applied", region)
 	}
+}
+
+// That release cannot be changed. Later ones reject a field that they do not know.
+func TestFourthReleaseRejectsMatchAnyRegion(t *testing.T) {
+	directory, cluster := newReleaseCluster(t)
+	cluster.executable = filepath.Join(directory, "escrowdb")
+	cluster.installBinary(t, buildCommit(t, fourthRelease))
+	topologyPath := filepath.Join(directory, "topology.json")
+	require.NoError(t, errors.Join(os.Mkdir(cluster.directory, 0o700), os.WriteFile(topologyPath, []byte(releaseTopology), 0o600)))
+	cluster.startProcesses(t, "--topology", topologyPath, "--shards", "1")
+	cluster.requireSuccess(t, "account", "create", "us.alice", "--currency", "USD")
+	connection, err := grpc.NewClient(cluster.endpoints.Regions["us"].Nodes[0].GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	require.NoError(t, err)
+	defer connection.Close()
+	ctx := metadata.AppendToOutgoingContext(newContext(t), "authorization", "Bearer "+cluster.endpoints.Token)
+	_, err = pb.NewLedgerClient(connection).Deposit(ctx, &pb.DepositRequest{AccountId: "us.alice", Id: "us.rrn-17", Amount: 1, MatchAnyRegion: true})
+	knownbugs.ExpectFailure(t, "generated-client-pays-twice-in-upgrade", func(t require.TestingT) { require.Error(t, err) })
 }

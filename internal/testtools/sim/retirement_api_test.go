@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/prototext"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -247,7 +248,12 @@ func TestTwoRegionDurabilityNeedsTwoRemainingRegions(t *testing.T) {
 	f.retireRegion(regionSA, regionEU)
 	f.confirmWrites(regionUS, fmt.Sprintf(format, 1))
 	f.retireRegion(regionUS, regionEU)
-	require.Contains(t, f.executeOperation(regionEU, fmt.Sprintf(format, 2)).GetError().GetMessage(), "only one region")
+	// The first ID has been executed, so no error may say that it is invalid.
+	for _, number := range []int{1, 2} {
+		failure := f.executeOperation(regionEU, fmt.Sprintf(format, number)).GetError()
+		require.Contains(t, failure.GetMessage(), "only one region")
+		require.EqualValues(t, codes.Unavailable, failure.GetCode())
+	}
 }
 
 func TestMirrorLeavesARetiringRegion(t *testing.T) {

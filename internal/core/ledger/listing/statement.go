@@ -314,10 +314,10 @@ func (s *Statement) readRange(postingList postingRange) error {
 	for index := range records {
 		record := &records[index]
 		if record.IsEntry() && (postingList.isCounted || s.addChange(record.GetSortKey(), money.NewSum(record.GetBalanceChange()))) {
-			s.Records = append(s.Records, record)
+			s.Records = append(s.Records, record.Clone())
 		}
 	}
 	slices.SortFunc(s.Records, func(a, b *postings.Record) int { return s.compareKeys(a.GetSortKey(), b.GetSortKey()) })
-	s.Records = s.Records[:min(len(s.Records), s.query.Limit)]
+	s.Records = slices.Delete(s.Records, min(len(s.Records), s.query.Limit), len(s.Records))
 	return err
 }

@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"math/bits"
@@ -108,4 +109,15 @@ func MixHash(a, b uint64) uint64 {
 	high, low := bits.Mul64(a^0x9e3779b97f4a7c15, b^0xd6e8feb86659fd93)
 	high, low = bits.Mul64(high^0xa0761d6478bd642f, low^0xe7037ed1a0b428db)
 	return high ^ low
+}
+
+// Clone returns a copy with slices of its own. Those of a decoded record retain the whole buffer that was read for it.
+func (r *Record) Clone() *Record {
+	clone := *r
+	for _, field := range []*[]byte{
+		&clone.PaymentName.Text, &clone.Detail, &clone.AccountID, &clone.Annotation, &clone.Derived, &clone.Author, &clone.Transaction,
+	} {
+		*field = bytes.Clone(*field)
+	}
+	return &clone
 }

@@ -9,12 +9,23 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-const maxQueuedReads = 256
+const (
+	maxQueuedReads = 256
+	// A page of a statement keeps its entries between its steps. So of those above maxSmallPageSize entries, only the oldest maxLargePages in
+	// the queue take turns, and the others wait before their first step.
+	maxSmallPageSize, maxLargePages = 100, 8
+)
 
 // historyRead is a page of entries, of a statement or of the feed that waits for Environment.HistoryReads.
 type historyRead struct {
 	operation *call.Operation
 	runStep   background.Step
+	// hasStarted means that runStep has been called.
+	hasStarted bool
+}
+
+func (h *historyRead) isLargePage() bool {
+	return h.operation.Operation == wire.Operation_GET_STATEMENT && h.operation.PageSize > maxSmallPageSize
 }
 
 // scheduleRead calls tryStep until it has no more work or the operation expires. The first call is immediate if the budget allows.
@@ -68,7 +79,7 @@ func (r *Reader) queueRead(operation *call.Operation, tryStep func() (hasMore bo
 		r.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d history reads queued", r.shard, maxQueuedReads)
 	case len(r.reads) > 0 || r.turn.HistoryReads.TryStep(runStep):
 		r.turn.Counters["history_reads_queued"]++
-		r.reads = append(r.reads, historyRead{operation, runStep})
+		r.reads = append(r.reads, historyRead{operation: operation, runStep: runStep})
 	}
 }
 
@@ -95,8 +106,17 @@ func (r *Reader) ListRunning() []*call.Operation {
 
 // continueReads is a background.Step that serves the reads in round-robin order.
 func (r *Reader) continueReads() bool {
-	next := r.reads[0]
-	if r.reads = slices.Delete(r.reads, 0, 1); next.runStep() {
+	largePageCount := 0
+	for index := range r.reads {
+		if read := &r.reads[index]; read.hasStarted && read.isLargePage() {
+			largePageCount++
+		}
+	}
+	index := slices.IndexFunc(r.reads, func(read historyRead) bool {
+		return read.hasStarted || largePageCount < maxLargePages || !read.isLargePage()
+	})
+	next := r.reads[index]
+	if r.reads, next.hasStarted = slices.Delete(r.reads, index, index+1), true; next.runStep() {
 		r.reads = append(r.reads, next)
 	}
 	return len(r.reads) > 0

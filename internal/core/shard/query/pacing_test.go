@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -155,4 +156,31 @@ func TestFeedPageSpansSeveralSteps(t *testing.T) {
 	f.runTick()
 	require.Len(t, f.responses[0].Feed.Payments, arrivalCount)
 	require.False(t, f.responses[0].Feed.HasMore, "an arrival after the first step belongs to the next page")
+}
+
+func TestOnlyAFewLargePagesRunAtOnce(t *testing.T) {
+	const stepCount, feedID = 3, maxQueuedReads - 1
+	f := newReaderFixture(t)
+	var runningCount, maxRunningCount int
+	var finishedIDs []uint64
+	for callID := range uint64(maxQueuedReads) {
+		operation, stepIndex := f.newOperation(callID), 0
+		if operation.PageSize = 1000; callID != feedID {
+			operation.Operation = wire.Operation_GET_STATEMENT
+		}
+		f.reader.scheduleRead(operation, func() (bool, error) {
+			if stepIndex++; stepIndex == 1 && callID != feedID {
+				runningCount++
+				maxRunningCount = max(maxRunningCount, runningCount)
+			} else if stepIndex == stepCount {
+				runningCount, finishedIDs = runningCount-1, append(finishedIDs, callID)
+			}
+			return stepIndex < stepCount, nil
+		})
+	}
+	for f.reader.continueReads() {
+	}
+	require.Len(t, finishedIDs, maxQueuedReads)
+	require.LessOrEqual(t, maxRunningCount, maxLargePages)
+	require.Less(t, slices.Index(finishedIDs, feedID), stepCount*maxLargePages, "another read must not wait for the queued pages")
 }
