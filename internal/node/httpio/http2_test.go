@@ -129,14 +129,14 @@ func TestInvalidFramesEndTheirStreamOrConnection(t *testing.T) {
 	limits.StreamsPerConnection = 1
 	f := startFixture(t, limits, false)
 	for expected, send := range map[string]func(c *frameClient){
-		"RST_STREAM PROTOCOL_ERROR": func(c *frameClient) { c.openStream("/echo", true, ":path", "/echo") },
-		"RST_STREAM REFUSED_STREAM": func(c *frameClient) { _, _ = c.openStream("/echo", false), c.openStream("/echo", false) },
-		"RST_STREAM STREAM_CLOSED":  func(c *frameClient) { _ = c.WriteData(c.openStream("/manual", true), true, nil) },
+		"RST_STREAM PROTOCOL_ERROR":     func(c *frameClient) { c.openStream("/echo", true, ":path", "/echo") },
+		"RST_STREAM REFUSED_STREAM":     func(c *frameClient) { _, _ = c.openStream("/echo", false), c.openStream("/echo", false) },
+		"RST_STREAM STREAM_CLOSED":      func(c *frameClient) { _ = c.WriteData(c.openStream("/manual", true), true, nil) },
 		"RST_STREAM FLOW_CONTROL_ERROR": func(c *frameClient) { _ = c.WriteWindowUpdate(c.openStream("/echo", false), 1<<31-1) },
-		"HEADERS 431":               func(c *frameClient) { c.openStream("/echo", true, make([]string, 2*MaxHeaderSize/32)...) },
-		"GOAWAY PROTOCOL_ERROR":     func(c *frameClient) { c.nextID = 2; c.openStream("/echo", true) },
-		"GOAWAY FRAME_SIZE_ERROR":   func(c *frameClient) { _ = c.WriteData(1, false, make([]byte, maxFrameSize+1)) },
-		"GOAWAY FLOW_CONTROL_ERROR": func(c *frameClient) { _ = c.WriteWindowUpdate(0, 1<<31-1) },
+		"HEADERS 431":                   func(c *frameClient) { c.openStream("/echo", true, make([]string, 2*MaxHeaderSize/32)...) },
+		"GOAWAY PROTOCOL_ERROR":         func(c *frameClient) { c.nextID = 2; c.openStream("/echo", true) },
+		"GOAWAY FRAME_SIZE_ERROR":       func(c *frameClient) { _ = c.WriteData(1, false, make([]byte, maxFrameSize+1)) },
+		"GOAWAY FLOW_CONTROL_ERROR":     func(c *frameClient) { _ = c.WriteWindowUpdate(0, 1<<31-1) },
 		"GOAWAY COMPRESSION_ERROR": func(c *frameClient) {
 			_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0xfe}, EndHeaders: true})
 		},
