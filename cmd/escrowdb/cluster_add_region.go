@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -164,7 +165,7 @@ func (f *newRegionFlags) startAddition(ctx context.Context, s *adminSession, reg
 	if err != nil {
 		return err
 	}
-	return s.ApplyDurably(ctx, next)
+	return s.ApplyDecision(ctx, next)
 }
 
 func (f *newRegionFlags) publishDevRegion(ctx context.Context, s *adminSession, isRepeated bool) error {
@@ -172,12 +173,12 @@ func (f *newRegionFlags) publishDevRegion(ctx context.Context, s *adminSession, 
 		return errors.New("a dev cluster takes no --hosts, --host, --config or --archive")
 	}
 	if !isRepeated {
-		if err := s.RequireMembers(ctx); err != nil {
+		if err := cmp.Or(s.Cluster.CheckNewRegion(f.name), s.RequireMembers(ctx)); err != nil {
 			return err
 		}
 		next, err := devcluster.PrepareRegion(ctx, s.dataDirectory, f.name, f.roundTrip)
 		if err == nil {
-			err = s.ApplyDurably(ctx, next)
+			err = s.ApplyDecision(ctx, s.Cluster.NewSuccessor().MergeSettings(next))
 		}
 		if err != nil {
 			return err

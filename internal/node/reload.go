@@ -255,9 +255,14 @@ func (r *reloader) applyCluster(ctx context.Context, next *config.Cluster, token
 	}
 	// The peers of a removed node ignore it, so only the operator can tell it. It stops before it sends another message.
 	if needsCommit && next.GetNode(r.node).State != config.NodeRemoved {
+		previous := r.current.Load()
 		r.recordProposal(next, tokenName)
 		if err := r.commitMembership(ctx, next); err != nil {
 			return err
+		}
+		// The node has adopted the effect of a decision with its membership.
+		if decided, err := previous.IncludeDecision(next.Regions[r.node.Region()].Decision); err == nil && decided != previous {
+			r.recordChanges(previous, decided, tokenName)
 		}
 	}
 	r.fileMutex.Lock()
@@ -295,8 +300,14 @@ func (r *reloader) recordProposal(next *config.Cluster, tokenName string) {
 	current := r.current.Load()
 	proposed := current.Clone()
 	proposed.Version, proposed.Regions[r.node.Region()] = next.Version, next.Regions[r.node.Region()]
-	r.adoptCluster(current.RecordChanges(current, proposed, tokenName, time.Now()))
-	r.logAndKeepChanges(current, proposed, tokenName)
+	proposed.Regions[r.node.Region()].Lifecycle = current.Regions[r.node.Region()].Lifecycle
+	r.recordChanges(current, proposed, tokenName)
+}
+
+// recordChanges adds the changes from previous to next to the history, and adopts none of them.
+func (r *reloader) recordChanges(previous, next *config.Cluster, tokenName string) {
+	r.adoptCluster(previous.RecordChanges(previous, next, tokenName, time.Now()))
+	r.logAndKeepChanges(previous, next, tokenName)
 }
 
 // commitMembership returns once the coordinator has decided the version of next's membership.

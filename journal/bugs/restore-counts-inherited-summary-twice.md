@@ -9,5 +9,8 @@ The command committed only while no shard lacked history, but a net change could
 
 **Fix.** The command [locks every region](../split.md#no-summary-at-a-split) against net changes before its last check, so no shard splits with one. `TestRegionIsRestoredFromANetChangeOfBeforeASplit` shows it.
 
-**Open.** The lock and the commit are separate changes, so another command can remove a lock between them: an abort, a restore, or a second `split-shards` that finds a condition unmet. The region must also adopt a net change
-before it learns of the commit. `TestRegionIsRestoredAfterASplitWhoseLockWasRemoved` commits without locks, and is expected to fail.
+From version 7, [a decision owns each lock](aborted-retirement-commits.md), so neither an abort nor a second `split-shards` can remove one before the commit. `TestSplitIsNotCommittedAfterAnotherCommandHasRemovedItsLocks` shows that.
+
+**Open.** A restore removes its region's lock without a decision. A command that has locked and checked that region before its loss can still commit until the restore's fence reaches the deciding region. The restored region must then adopt a net change
+before it learns of the commit, so from a third region that lacks it too. Counting the inherited totals in one half only [was rejected](../split.md#no-summary-at-a-split).
+`TestRegionIsRestoredAfterASplitWhoseLockWasRemoved` commits without locks, and is expected to fail.

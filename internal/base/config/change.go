@@ -152,7 +152,7 @@ func (c *Cluster) CheckRequest(next *Cluster, home int) (needsCommit bool, err e
 		return false, fmt.Errorf("version is %d, expected %d: %w", next.Version, c.Version+1, ErrConcurrentChange)
 	}
 	if needsCommit {
-		err = cmp.Or(c.checkAddedNames(next, home), c.checkSplitRequest(next, home))
+		err = cmp.Or(c.checkAddedNames(next, home), c.checkSplitRequest(next, home), c.checkDecisionRequest(next, home))
 	} else {
 		err = c.checkOmittedCredentials(next)
 	}

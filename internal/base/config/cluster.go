@@ -69,6 +69,10 @@ type Region struct {
 	ShardCount int `json:"shard_count,omitempty"`
 	// IsSplitLocked is set from just before the commit of a split until its end. See Cluster.RefusesNetChanges.
 	IsSplitLocked bool `json:"is_split_locked,omitempty"`
+	// SplitLockOwner is, with IsSplitLocked, the Version of the decision after which a command has set the lock. It needs version.V7.
+	SplitLockOwner uint64 `json:"split_lock_owner,omitempty"`
+	// Decision is the last one that the region has ordered, or nil. Copies of a Region share it.
+	Decision *Decision `json:"decision,omitempty"`
 	// Groups is the placement of the shards, of their children while a split is pending, and then of the coordinator. It is empty until
 	// the first membership change.
 	Groups    []Group   `json:"groups,omitempty"`

@@ -109,12 +109,18 @@ func CheckFormatVersion(content []byte, newestVersion uint32) error {
 func (r *Region) Encode() []byte { return encodeJSON(r) }
 
 // ReplaceRegion returns a validated copy of c with an encoded region, and with a Version of at least minimumVersion.
+// It includes the effect of the region's decision, and fails with ErrDecisionMissing if c lacks an earlier one.
 func (c *Cluster) ReplaceRegion(index int, encoded []byte, minimumVersion uint64) (*Cluster, error) {
-	next := c.Clone()
-	next.Version, next.Regions[index] = max(c.Version, minimumVersion), Region{}
-	if err := DecodeJSON(encoded, &next.Regions[index]); err != nil {
+	var region Region
+	if err := DecodeJSON(encoded, &region); err != nil {
 		return nil, err
 	}
+	next, err := c.IncludeDecision(region.Decision)
+	if err != nil {
+		return nil, err
+	}
+	next = next.Clone()
+	next.Version, next.Regions[index] = max(next.Version, minimumVersion), region
 	next.CommitSplit(next.Regions[index].ShardCount)
 	return next, next.Validate()
 }

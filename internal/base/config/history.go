@@ -158,7 +158,10 @@ func describeGroupChange(previous, next *Cluster, region int) string {
 		return "prepare a split"
 	case hadChildren && !hasChildren && previous.CountRegionShards(region) == next.CountRegionShards(region):
 		return "abort the split"
-	case hasChildren && next.Regions[region].IsSplitLocked && !previous.Regions[region].IsSplitLocked:
+	case previous.GetDecision().Version != next.GetDecision().Version:
+		return "order a step of a split, an addition or a retirement"
+	case hasChildren && next.Regions[region].IsSplitLocked &&
+		(!previous.Regions[region].IsSplitLocked || previous.Regions[region].SplitLockOwner != next.Regions[region].SplitLockOwner):
 		return "lock the split"
 	case hasChildren && !next.Regions[region].IsSplitLocked && previous.Regions[region].IsSplitLocked:
 		return "unlock the split"

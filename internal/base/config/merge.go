@@ -110,6 +110,9 @@ func (r *Region) hashMembership() uint64 {
 	if r.IsSplitLocked {
 		values = append(values, SplitLocked)
 	}
+	if r.Decision != nil || r.SplitLockOwner != 0 {
+		values = append(values, r.Decision, r.SplitLockOwner)
+	}
 	for _, group := range r.Groups {
 		values = append(values, group)
 	}

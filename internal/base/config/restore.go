@@ -154,6 +154,5 @@ func (c *Cluster) MergeNodeConfiguration(stored *Cluster) *Cluster {
 
 // getAuthoritySHA256 returns the Restore.AuthoritySHA256 that all regions but the retired ones have.
 func (c *Cluster) getAuthoritySHA256() string {
-	index := slices.IndexFunc(c.Regions, func(region Region) bool { return region.Lifecycle.State != RegionRetired })
-	return c.Regions[max(0, index)].Restore.AuthoritySHA256
+	return c.Regions[c.GetDecidingRegion()].Restore.AuthoritySHA256
 }

@@ -128,7 +128,7 @@ func (c *Cluster) addChildGroups(regionIndex int, mayShareNodes bool) bool {
 func (c *Cluster) RemoveChildGroups(region int) {
 	groups := c.Regions[region].Groups
 	c.Regions[region].Groups = slices.Concat(groups[:c.CountRegionShards(region)], groups[len(groups)-1:])
-	c.Regions[region].IsSplitLocked = false
+	c.Regions[region].IsSplitLocked, c.Regions[region].SplitLockOwner = false, 0
 }
 
 // CommitSplit modifies a result of NewSuccessor: it raises ShardCount to shardCount, for which every region has placed the children.
@@ -141,6 +141,7 @@ func (c *Cluster) CommitSplit(shardCount int) {
 // FinishSplit modifies a result of NewRegionSuccessor: it records that the children of a region serve their accounts.
 func (c *Cluster) FinishSplit(region int) {
 	c.Regions[region].ShardCount, c.Regions[region].IsSplitLocked = c.GetGroupTable(region).ShardGroupCount, false
+	c.Regions[region].SplitLockOwner = 0
 	c.CommitSplit(c.Regions[region].ShardCount)
 }
 

@@ -118,7 +118,7 @@ func (c *Cluster) validateRegion(index int) error {
 		return fmt.Errorf("has %d active nodes for replicas in %d zones, expected at least %d nodes in %[3]d zones",
 			nodeCount, len(zones), ReplicaCount)
 	}
-	return cmp.Or(c.validateLifecycle(index), c.validateGroups(region))
+	return cmp.Or(c.validateLifecycle(index), c.validateDecision(region), c.validateGroups(region))
 }
 
 // validateNode records the node's addresses in addressOwners to detect duplicates.

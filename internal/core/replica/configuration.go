@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -137,8 +138,11 @@ func (h *Host) adoptCommittedMembership(committed *wire.Membership) {
 	if h.Err != nil || committed.GetVersion() <= h.getMembershipVersion() || committed == h.membership.lastCommitted {
 		return
 	}
-	h.membership.lastCommitted = committed
-	if next, err := h.Cluster.ReplaceRegion(h.Region, committed.Region, committed.ConfigurationVersion); err != nil {
+	next, err := h.Cluster.ReplaceRegion(h.Region, committed.Region, committed.ConfigurationVersion)
+	if errors.Is(err, config.ErrDecisionMissing) {
+		return
+	}
+	if h.membership.lastCommitted = committed; err != nil {
 		h.RaiseAlarm(fmt.Sprintf("configuration version %d is rejected: %v", committed.ConfigurationVersion, err))
 	} else {
 		h.mergeCluster(next)

@@ -2,11 +2,13 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // PlanAdditionStep returns the configuration with the next state of the region that is being added, or else what that waits for. Each
@@ -110,6 +112,11 @@ func (o *Operator) FinishAddition(ctx context.Context, name string, skipsCommit 
 		return errReplaced
 	}
 	started := o.Cluster.Regions[index]
+	isReplaced := func() bool {
+		region := &o.Cluster.Regions[index]
+		return region.Name != name || region.Lifecycle.State == config.RegionAborted ||
+			!region.Lifecycle.State.IsCommitted() && region.Restore.Version != started.Restore.Version
+	}
 	for state := started.Lifecycle.State; state.IsBeforeOpening(); state = o.Cluster.Regions[index].Lifecycle.State {
 		o.logger.Printf(additionSteps[state], started.Name)
 		var next *config.Cluster
@@ -117,11 +124,10 @@ func (o *Operator) FinishAddition(ctx context.Context, name string, skipsCommit 
 			if err := o.fetchConfigurations(ctx); err != nil {
 				return "", err
 			}
-			switch region := &o.Cluster.Regions[index]; {
-			case region.Name != name || region.Lifecycle.State == config.RegionAborted ||
-				!region.Lifecycle.State.IsCommitted() && region.Restore.Version != started.Restore.Version:
+			switch {
+			case isReplaced():
 				return "", errReplaced
-			case region.Lifecycle.State == state:
+			case o.Cluster.Regions[index].Lifecycle.State == state:
 				if err := o.Cluster.CheckNoPendingChange(index); err != nil && !state.IsCommitted() {
 					return "", newConcurrentChangeError(err)
 				}
@@ -133,10 +139,17 @@ func (o *Operator) FinishAddition(ctx context.Context, name string, skipsCommit 
 			if skipsCommit && state == config.RegionJoining {
 				return nil
 			}
-			err = o.ApplyDurably(ctx, next)
+			if state.IsCommitted() {
+				err = o.ApplyDurably(ctx, next)
+			} else {
+				err = o.ApplyDecision(ctx, next)
+			}
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, errDecisionSuperseded) {
 			return err
+		}
+		if isReplaced() {
+			return errReplaced
 		}
 	}
 	if index < len(o.Cluster.Regions)-1 {
@@ -147,8 +160,8 @@ func (o *Operator) FinishAddition(ctx context.Context, name string, skipsCommit 
 	})
 }
 
-// newConcurrentChangeError wraps a result of config.Cluster.CheckNoPendingChange. Nodes accept both of two changes that start from the same
-// configuration, so each command repeats that check until its commit.
+// newConcurrentChangeError wraps a result of config.Cluster.CheckNoPendingChange. Below cluster version 7, nodes accept both of two changes that start
+// from the same configuration, so each command repeats that check until its commit.
 func newConcurrentChangeError(err error) error {
 	return fmt.Errorf("a concurrent command or a restore has left two changes pending, so abort one and repeat the other: %w", err)
 }
@@ -169,15 +182,23 @@ func (o *Operator) AbortAddition(ctx context.Context, name string) error {
 	if !found {
 		return fmt.Errorf("region is %q, expected one that is being added", name)
 	}
-	if next := o.Cluster.NewSuccessor(); index == len(next.Regions)-1 && next.AbortAddition() {
-		// The region's nodes exit when they receive next, and the session calls them no more afterwards.
-		o.updateConfigurations(ctx, o.listServingNodes(index), func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next) })
-		if err := o.ApplyDurably(ctx, next); err != nil {
-			return err
+	// The region's nodes exit when they receive the abort, and the session calls them no more once it has that.
+	aborted, names := &Operator{endpoints: o.endpoints, addresses: o.addresses}, o.listServingNodes(index)
+	isAborted, err := o.applyAbort(ctx, func() *config.Cluster {
+		if next := o.Cluster.NewSuccessor(); index == len(next.Regions)-1 && next.Regions[index].Name == name && next.AbortAddition() {
+			return next
 		}
-		if err := o.fetchConfigurations(ctx); err != nil {
-			return err
+		return nil
+	})
+	if isAborted {
+		aborted.Cluster = o.Cluster
+		aborted.updateConfigurations(ctx, names, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(aborted.Cluster) })
+		if o.Cluster.GetClusterVersion() < version.V7 {
+			err = o.fetchConfigurations(ctx) // A concurrent commit supersedes the abort.
 		}
+	}
+	if err != nil || o.Cluster.Regions[index].Name != name {
+		return err
 	}
 	if o.Cluster.Regions[index].Lifecycle.State.IsCommitted() {
 		return fmt.Errorf("region %s is committed, so its addition can no longer be aborted; once it is open, `escrowdb cluster retire-region` removes it", name)

@@ -26,12 +26,16 @@ func (o *Operator) Apply(ctx context.Context, next *config.Cluster) error {
 // ApplyDurably is Apply, except that a node which already has next from a peer must also store it before it counts as confirmed,
 // and that its address must lead to a node of its name.
 func (o *Operator) ApplyDurably(ctx context.Context, next *config.Cluster) error {
+	return o.applyDurably(ctx, next, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next).Clone() })
+}
+
+func (o *Operator) applyDurably(ctx context.Context, next *config.Cluster, buildRequest func(running *config.Cluster) *config.Cluster) error {
 	// The names are read first, since a node whose certificate the change revokes then stops answering.
 	answers := callNodes(metadata.AppendToOutgoingContext(ctx, version.CheckHeader, "true"), o, o.listNodeNames(),
 		func(ctx context.Context, node pb.LedgerClient) (*pb.NodeStatus, error) {
 			return node.GetStatus(ctx, new(pb.GetStatusRequest))
 		})
-	err := o.applyChange(ctx, next, true, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next).Clone() })
+	err := o.applyChange(ctx, next, true, buildRequest)
 	for name, answer := range answers {
 		if answer.result.GetName() != name {
 			o.UnconfirmedNodes = append(o.UnconfirmedNodes, name)

@@ -44,6 +44,10 @@ type Operator struct {
 	// preferredNodeIndex selects the node through which streams are read. It moves on after a failure.
 	preferredNodeIndex atomic.Int64
 	splitLockTimeout   time.Duration
+	// splitLockOwner is the version of the session's last decision to lock or unlock a split. No command can commit with a lock up to it.
+	splitLockOwner uint64
+	// splitPlacementVersion identifies the split that the session continues, or is 0. See getSplitPlacementVersion.
+	splitPlacementVersion uint64
 }
 
 // Connect fetches the configuration from the nodes of endpoints, whose token needs the admin scope.

@@ -12,6 +12,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 )
 
@@ -206,9 +207,11 @@ func (o *Operator) RetireRegion(ctx context.Context, region, successor int, skip
 	}
 	planner, name := &RetirementPlanner{Region: region}, o.Cluster.Regions[region].Name
 	retiring := &Operator{endpoints: o.endpoints, addresses: o.addresses}
+	started := o.Cluster.Regions[region].Lifecycle
 	for !o.Cluster.IsRetired(region) {
 		lifecycle := o.Cluster.Regions[region].Lifecycle
-		if !lifecycle.State.IsRetiring() || int(lifecycle.Successor) != successor {
+		isRestarted := lifecycle.State == config.RegionDraining && lifecycle.Generation == started.Generation && lifecycle.Version != started.Version
+		if !lifecycle.State.IsRetiring() || int(lifecycle.Successor) != successor || isRestarted {
 			return fmt.Errorf("another command has aborted the retirement of region %s", name)
 		}
 		o.logger.Printf(retirementStepFormats[lifecycle.State], name)
@@ -230,11 +233,17 @@ func (o *Operator) RetireRegion(ctx context.Context, region, successor int, skip
 		if err != nil || next != nil && skipsCommit && lifecycle.State == config.RegionDraining {
 			return err
 		}
-		if next != nil {
-			if err := o.ApplyDurably(ctx, next); err != nil {
-				return err
-			}
+		if next != nil && lifecycle.State == config.RegionDraining {
+			err = o.ApplyDecision(ctx, next)
+		} else if next != nil {
+			err = o.ApplyDurably(ctx, next)
 		}
+		if err != nil && !errors.Is(err, errDecisionSuperseded) {
+			return err
+		}
+	}
+	if actual := int(o.Cluster.Regions[region].Lifecycle.Successor); actual != successor {
+		return fmt.Errorf("another command has retired region %s with the successor %s", name, o.Cluster.Regions[actual].Name)
 	}
 	o.logger.Printf("[4/4] Passing the IDs of region %s to %s", name, o.Cluster.Regions[successor].Name)
 	if err := o.waitUntil(ctx, func() (string, error) { return o.findUninformedRegion(ctx, region), nil }); err != nil {
@@ -276,7 +285,7 @@ func (o *Operator) startRetirement(ctx context.Context, region, successor int) e
 			return fmt.Errorf("no node of region %s answers, and a retirement needs every region; if it is lost, run `escrowdb restore %[1]s` first", member.Name)
 		}
 	}
-	return o.ApplyDurably(ctx, next)
+	return o.ApplyDecision(ctx, next)
 }
 
 // findUninformedRegion returns a member none of whose nodes has the end of a retirement, or one of whose answering nodes lacks it.
@@ -293,15 +302,20 @@ func (o *Operator) findUninformedRegion(ctx context.Context, retired int) string
 }
 
 // AbortRetirement opens a draining region again, and reports whether it was draining.
-func (o *Operator) AbortRetirement(ctx context.Context, region int) (isAborted bool, _ error) {
-	if o.Cluster.Regions[region].Lifecycle.State == config.RegionDraining {
+func (o *Operator) AbortRetirement(ctx context.Context, region int) (bool, error) {
+	isAborted, err := o.applyAbort(ctx, func() *config.Cluster {
+		if o.Cluster.Regions[region].Lifecycle.State != config.RegionDraining {
+			return nil
+		}
 		next := o.Cluster.NewSuccessor()
 		next.AbortRetirement(region)
-		// A concurrent commit supersedes the abort.
-		if err := cmp.Or(o.ApplyDurably(ctx, next), o.fetchConfigurations(ctx)); err != nil {
-			return false, err
-		}
-		isAborted = true
+		return next
+	})
+	if isAborted && o.Cluster.GetClusterVersion() < version.V7 {
+		err = o.fetchConfigurations(ctx) // A concurrent commit supersedes the abort.
+	}
+	if err != nil {
+		return false, err
 	}
 	if state := o.Cluster.Regions[region].Lifecycle.State; state.IsStopped() {
 		return false, fmt.Errorf("region %s is %s: its retirement is committed, and can no longer be aborted", o.Cluster.Regions[region].Name, state)

@@ -12,6 +12,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/link"
 )
 
@@ -133,7 +134,7 @@ func PlanSplitLock(cluster *config.Cluster, region int, isLocked bool) *config.C
 		return nil
 	}
 	next := cluster.NewRegionSuccessor(region)
-	next.Regions[region].IsSplitLocked = isLocked
+	next.Regions[region].IsSplitLocked, next.Regions[region].SplitLockOwner = isLocked, 0
 	return next
 }
 
@@ -177,15 +178,15 @@ func (o *Operator) SplitShards(ctx context.Context, targetCount int, skipsCommit
 	}
 	if !isCommitted {
 		o.logger.Printf("[2/4] Copying each shard to the replicas of its child")
-		if err := o.waitUntil(ctx, func() (string, error) { return o.prepareCommit(ctx, targetCount, skipsCommit) }); err != nil || skipsCommit {
+		o.splitPlacementVersion = getSplitPlacementVersion(o.Cluster)
+		err := o.waitUntil(ctx, func() (string, error) {
+			if condition, err := o.prepareCommit(ctx, targetCount, skipsCommit); err != nil || condition != "" || skipsCommit {
+				return condition, err
+			}
+			return o.commitSplit(ctx, targetCount)
+		})
+		if err != nil || skipsCommit {
 			return err
-		}
-		o.logger.Printf("[3/4] Committing the split, which then cannot be aborted")
-		next := o.Cluster.NewSuccessor()
-		next.CommitSplit(targetCount)
-		if err := o.ApplyDurably(ctx, next); err != nil {
-			// A node may have the commit, so the locks must stay.
-			return fmt.Errorf("commit the split: %w; repeat the command, since a locked region converges slowly after a partition", err)
 		}
 	}
 	for _, region := range o.Cluster.ListMemberRegions() {
@@ -197,6 +198,36 @@ func (o *Operator) SplitShards(ctx context.Context, targetCount int, skipsCommit
 	return nil
 }
 
+// commitSplit follows prepareCommit, whose decision it requires to be the last. It returns a condition if that must be repeated.
+func (o *Operator) commitSplit(ctx context.Context, targetCount int) (string, error) {
+	if o.Cluster.ShardCount >= targetCount {
+		return "", nil
+	}
+	o.logger.Printf("[3/4] Committing the split, which then cannot be aborted")
+	next := o.Cluster.NewSuccessor()
+	next.CommitSplit(targetCount)
+	switch err := o.ApplyDecision(ctx, next); {
+	case errors.Is(err, errDecisionSuperseded) && o.Cluster.ShardCount < targetCount && o.Cluster.GetDecision().Version != o.splitLockOwner:
+		return "", errors.New("another command has aborted the split, or has taken it over") // Its locks are that command's now.
+	case errors.Is(err, errDecisionSuperseded):
+		return "the cluster has changed before the commit", nil
+	case err != nil:
+		// A node may have the commit, so the locks must stay.
+		return "", fmt.Errorf("commit the split: %w; repeat the command, since a locked region converges slowly after a partition", err)
+	}
+	return "", nil
+}
+
+// getSplitPlacementVersion returns the membership version at which the deciding region has placed its children, or 0 if it has none.
+func getSplitPlacementVersion(cluster *config.Cluster) uint64 {
+	region := cluster.GetDecidingRegion()
+	if !cluster.HasChildGroups(region) {
+		return 0
+	}
+	return cluster.Regions[region].Groups[cluster.CountRegionShards(region)].Replicas[0].JoinVersion
+}
+
+// placeChildGroups starts with the deciding region, whose children are the decision to split.
 func (o *Operator) placeChildGroups(ctx context.Context, targetCount int) error {
 	return o.waitUntil(ctx, func() (string, error) {
 		for {
@@ -206,8 +237,14 @@ func (o *Operator) placeChildGroups(ctx context.Context, targetCount int) error 
 			} else if next == nil {
 				return "", err
 			}
+			applyPlacement := o.Apply
+			if deciding := o.Cluster.GetDecidingRegion(); targetCount > o.Cluster.ShardCount && !o.Cluster.HasChildGroups(deciding) {
+				if applyPlacement = o.ApplyDecision; region != deciding {
+					return fmt.Sprintf("a replica of region %s %v", o.Cluster.Regions[deciding].Name, config.ErrGroupMoving), o.fetchConfigurations(ctx)
+				}
+			}
 			o.logger.Printf("[1/4] Placing shards %d to %d in region %s", targetCount/2, targetCount-1, next.Regions[region].Name)
-			if err := o.Apply(ctx, next); err != nil {
+			if err := applyPlacement(ctx, next); err != nil {
 				return "", err
 			}
 		}
@@ -216,8 +253,14 @@ func (o *Operator) placeChildGroups(ctx context.Context, targetCount int) error 
 
 // prepareCommit locks every region, unless skipsLock is set, and returns "". Or it returns an unmet condition or an error, and unlocks them, also
 // after the end of ctx, since a locked region would catch up slowly after a partition.
+//
+// Each attempt to lock begins with a decision, which owns the locks, and the commit requires that no other follows. So a command may remove its own
+// locks at any time, and those of another after a decision of its own.
 func (o *Operator) prepareCommit(ctx context.Context, targetCount int, skipsLock bool) (string, error) {
 	condition, err := o.findUnmetCommitCondition(ctx, targetCount)
+	if o.Cluster.ShardCount >= targetCount {
+		return "", err
+	}
 	if err == nil && condition == "" && !skipsLock {
 		if condition, err = o.lockRegions(ctx, targetCount); err == nil && condition == "" {
 			return "", nil
@@ -239,6 +282,11 @@ func (o *Operator) prepareCommit(ctx context.Context, targetCount int, skipsLock
 
 // lockRegions returns why the split cannot be committed after all, or "".
 func (o *Operator) lockRegions(ctx context.Context, targetCount int) (condition string, _ error) {
+	if err := o.takeOverSplitLocks(ctx); errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errDecisionSuperseded) {
+		return fmt.Sprintf("lock the split: %v", err), nil
+	} else if err != nil {
+		return "", err
+	}
 	for _, region := range o.Cluster.ListMemberRegions() {
 		if err := ctx.Err(); err != nil {
 			return "", err
@@ -251,7 +299,7 @@ func (o *Operator) lockRegions(ctx context.Context, targetCount int) (condition 
 	}
 	// A net change may have arrived between the first check and the lock.
 	for _, region := range o.Cluster.ListMemberRegions() {
-		if o.Cluster.GetSplitState(region) == config.SplitLocked {
+		if o.Cluster.GetSplitState(region) == config.SplitLocked && o.Cluster.Regions[region].SplitLockOwner == o.splitLockOwner {
 			condition = cmp.Or(condition, FindMissingHistory(o.Cluster, region, o.FetchStatuses(ctx, region)))
 		} else if o.Cluster.ShardCount < targetCount {
 			condition = fmt.Sprintf("the split of region %s is not locked", o.Cluster.Regions[region].Name)
@@ -260,11 +308,38 @@ func (o *Operator) lockRegions(ctx context.Context, targetCount int) (condition 
 	return condition, ctx.Err()
 }
 
-// setSplitLock ignores the end of ctx, which would leave its outcome unknown.
+// takeOverSplitLocks makes a decision without an effect, after which no other command can commit with the present locks. Like setSplitLock, it
+// ignores the end of ctx.
+func (o *Operator) takeOverSplitLocks(ctx context.Context) error {
+	if o.Cluster.GetClusterVersion() < version.V7 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), o.splitLockTimeout)
+	defer cancel()
+	if err := o.ApplyDecision(ctx, o.Cluster.NewSuccessor()); err != nil {
+		return err
+	}
+	o.splitLockOwner = o.Cluster.GetDecision().Version
+	return nil
+}
+
+// setSplitLock ignores the end of ctx, which would leave its outcome unknown. It replaces no lock of a later decision than the session's.
 func (o *Operator) setSplitLock(ctx context.Context, region int, isLocked bool) error {
+	wasLocked, owner := o.Cluster.GetSplitState(region) == config.SplitLocked, o.Cluster.Regions[region].SplitLockOwner
+	if !isLocked && wasLocked && (o.splitLockOwner == 0 || owner > o.splitLockOwner) {
+		if err := o.takeOverSplitLocks(ctx); err != nil {
+			return err
+		}
+	}
 	next := PlanSplitLock(o.Cluster, region, isLocked)
+	if isLocked && wasLocked && owner < o.splitLockOwner {
+		next = o.Cluster.NewRegionSuccessor(region)
+	}
 	if next == nil {
 		return nil
+	}
+	if isLocked {
+		next.Regions[region].SplitLockOwner = o.splitLockOwner
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), o.splitLockTimeout)
 	defer cancel()
@@ -280,7 +355,7 @@ func (o *Operator) findUnmetCommitCondition(ctx context.Context, targetCount int
 	}
 	var conditions []string
 	for _, region := range o.Cluster.ListMemberRegions() {
-		if !o.Cluster.HasChildGroups(region) {
+		if !o.Cluster.HasChildGroups(region) || o.splitPlacementVersion != 0 && o.splitPlacementVersion != getSplitPlacementVersion(o.Cluster) {
 			return "", fmt.Errorf("another command has aborted the split in region %s, or has restored it", o.Cluster.Regions[region].Name)
 		}
 		statuses := o.FetchStatuses(ctx, region)
@@ -310,21 +385,34 @@ func (o *Operator) waitForRegionSplit(ctx context.Context, region int) error {
 }
 
 // AbortSplit deletes the children of a split that is not committed, and reports whether there were any.
-func (o *Operator) AbortSplit(ctx context.Context) (isAborted bool, _ error) {
-	for _, region := range o.Cluster.ListMemberRegions() {
-		if o.Cluster.GetSplitState(region) == config.SplitCommitted {
-			return false, fmt.Errorf("the split into %d shards is committed, and can no longer be aborted; repeat the command without --abort", o.Cluster.ShardCount)
+//
+// Its decision deletes those of the deciding region. A later split changes the membership of each other region before its commit, so a late
+// deletion there fails.
+func (o *Operator) AbortSplit(ctx context.Context) (bool, error) {
+	isCommitted := func(region int) bool { return o.Cluster.GetSplitState(region) == config.SplitCommitted }
+	planDeletion := func(region int) *config.Cluster {
+		o.logger.Printf("Deleting the new replicas in region %s", o.Cluster.Regions[region].Name)
+		next := o.Cluster.NewRegionSuccessor(region)
+		next.RemoveChildGroups(region)
+		return next
+	}
+	isAborted, err := o.applyAbort(ctx, func() *config.Cluster {
+		if members := o.Cluster.ListMemberRegions(); slices.ContainsFunc(members, isCommitted) || !slices.ContainsFunc(members, o.Cluster.HasChildGroups) {
+			return nil
 		}
+		return planDeletion(o.Cluster.GetDecidingRegion())
+	})
+	if err != nil {
+		return false, err
+	}
+	if slices.ContainsFunc(o.Cluster.ListMemberRegions(), isCommitted) {
+		return false, fmt.Errorf("the split into %d shards is committed, and can no longer be aborted; repeat the command without --abort", o.Cluster.ShardCount)
 	}
 	for _, region := range o.Cluster.ListMemberRegions() {
 		if o.Cluster.HasChildGroups(region) {
-			o.logger.Printf("Deleting the new replicas in region %s", o.Cluster.Regions[region].Name)
-			next := o.Cluster.NewRegionSuccessor(region)
-			next.RemoveChildGroups(region)
-			if err := o.Apply(ctx, next); err != nil {
+			if err := o.Apply(ctx, planDeletion(region)); err != nil {
 				return false, err
 			}
-			isAborted = true
 		}
 	}
 	return isAborted, nil
