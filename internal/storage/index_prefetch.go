@@ -8,7 +8,7 @@ import (
 )
 
 // MaxPrefetchKeys is the limit on the keys of one Prefetch: the width of run.excludedKeys.
-const MaxPrefetchKeys = 32
+const MaxPrefetchKeys = 64
 
 // prefetchedKeys holds the hashes of the last Prefetch, and its scratch space.
 type prefetchedKeys struct {
@@ -22,7 +22,7 @@ type prefetchedKeys struct {
 }
 
 // takeMask returns the bit of run.excludedKeys for hash, or 0 if the last Prefetch did not have it. Most callers find their keys in order.
-func (p *prefetchedKeys) takeMask(hash uint64) uint32 {
+func (p *prefetchedKeys) takeMask(hash uint64) uint64 {
 	index := p.nextIndex
 	if index >= p.count || p.hashes[index] != hash {
 		if index = slices.Index(p.hashes[:p.count], hash); index < 0 {
@@ -88,7 +88,7 @@ type compactCursor struct {
 	// distance is the hash less that of the previous entry.
 	distance int64
 	// keyMask is the bit of run.excludedKeys. endMask is 0 instead if the block's entries continue in the next.
-	keyMask, endMask uint32
+	keyMask, endMask uint64
 }
 
 // excludeCompactKeys is excludeKeys for a compact run. The position of an entry depends on the previous one, so it decodes one entry of
@@ -104,7 +104,7 @@ func (r *run) excludeCompactKeys(prefetched *prefetchedKeys) {
 			cursors = append(cursors, compactCursor{
 				position: uint32(index*runBlockSize*8 + compactHeaderBits), remainingCount: count &^ compactOverflowFlag,
 				distance: int64(prefetched.hashes[index]>>(64-compactHashBits) - loadBits(block, 0)&(1<<compactHeaderBits-1)),
-				keyMask:  1 << index, endMask: (1 - count/compactOverflowFlag) << index,
+				keyMask:  1 << index, endMask: uint64(1-count/compactOverflowFlag) << index,
 			})
 		}
 	}

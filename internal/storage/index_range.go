@@ -23,6 +23,12 @@ func (x *Index) DropRunsBelow(limit uint64) {
 // HasObsoleteRuns reports whether a checkpoint would free the space of merged runs.
 func (x *Index) HasObsoleteRuns() bool { return len(x.obsoleteNames) > 0 }
 
+// MayHaveOrder returns false if Find has no result for any key with order.
+func (x *Index) MayHaveOrder(order uint64) bool {
+	return x.active.orders.contains(order) || slices.ContainsFunc(x.flushing, func(table *memtable) bool { return table.orders.contains(order) }) ||
+		slices.ContainsFunc(x.runs, func(r *run) bool { return r.orders.contains(order) })
+}
+
 // IsUnused reports whether a nil state stands for the result of Checkpoint.
 func (x *Index) IsUnused() bool { return x.covered == 0 && len(x.runs) == 0 && x.nextRunID == 0 }
 

@@ -46,7 +46,7 @@ type run struct {
 	// probeCount is the number of lookups in the run since it was written or opened.
 	probeCount uint64
 	// excludedKeys has a bit for each key of the last Index.Prefetch that the filter does not admit.
-	excludedKeys uint32
+	excludedKeys uint64
 }
 
 func (r *run) getHomeBlockCount() uint64 {

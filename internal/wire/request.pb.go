@@ -717,7 +717,7 @@ type Replay struct {
 	ClosedAccountQuery *v1.ClosedAccountQuery `protobuf:"bytes,150,opt,name=closed_account_query,json=closedAccountQuery,proto3" json:"closed_account_query,omitempty"`
 	TokenName          string                 `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// If set, only the match record is replayed, which leads to the prefix of this region. Cluster version 7.
-	MatchedRegion *uint32 `protobuf:"varint,160,opt,name=matched_region,json=matchedRegion,proto3,oneof" json:"matched_region,omitempty"`
+	MatchedRegion *uint32 `protobuf:"varint,130,opt,name=matched_region,json=matchedRegion,proto3,oneof" json:"matched_region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,7 +974,7 @@ type Terms struct {
 	// For a GET_PAYMENT with match_any_region: the follow-up whose hold or original payment is to be found, if any.
 	FollowUp Operation `protobuf:"varint,161,opt,name=follow_up,json=followUp,proto3,enum=escrowdb.wire.Operation" json:"follow_up,omitempty"`
 	// One region index per byte: the prefixes whose match records the request has followed, in that order. Cluster version 7.
-	MatchChain    []byte         `protobuf:"bytes,162,opt,name=match_chain,json=matchChain,proto3" json:"match_chain,omitempty"`
+	MatchChain    []byte         `protobuf:"bytes,130,opt,name=match_chain,json=matchChain,proto3" json:"match_chain,omitempty"`
 	CoverageQuery *CoverageQuery `protobuf:"bytes,90,opt,name=coverage_query,json=coverageQuery,proto3" json:"coverage_query,omitempty"`
 	// The requested legs. Only a replay has their outcome.
 	Transaction   *v1.Transaction `protobuf:"bytes,92,opt,name=transaction,proto3" json:"transaction,omitempty"`
@@ -3064,8 +3064,8 @@ type KeyQuery struct {
 	AnnotatedName []byte `protobuf:"bytes,170,opt,name=annotated_name,json=annotatedName,proto3" json:"annotated_name,omitempty"`
 	// If set, only the region that decides the IDs of origin answers, and finds the segments in its filter. These are the fields of a
 	// lookup.Key. Cluster version 7.
-	WideHash      *uint64 `protobuf:"fixed64,160,opt,name=wide_hash,json=wideHash,proto3,oneof" json:"wide_hash,omitempty"`
-	Time          uint64  `protobuf:"varint,161,opt,name=time,proto3" json:"time,omitempty"`
+	AccountId     string `protobuf:"bytes,130,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Time          uint64 `protobuf:"varint,131,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3149,11 +3149,11 @@ func (x *KeyQuery) GetAnnotatedName() []byte {
 	return nil
 }
 
-func (x *KeyQuery) GetWideHash() uint64 {
-	if x != nil && x.WideHash != nil {
-		return *x.WideHash
+func (x *KeyQuery) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
 	}
-	return 0
+	return ""
 }
 
 func (x *KeyQuery) GetTime() uint64 {
@@ -3284,7 +3284,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x14closed_account_query\x18\x96\x01 \x01(\v2\x1f.escrowdb.v1.ClosedAccountQueryR\x12closedAccountQuery\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12+\n" +
-	"\x0ematched_region\x18\xa0\x01 \x01(\rH\x01R\rmatchedRegion\x88\x01\x01\x1aC\n" +
+	"\x0ematched_region\x18\x82\x01 \x01(\rH\x01R\rmatchedRegion\x88\x01\x01\x1aC\n" +
 	"\x15ReturningAmountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x11\n" +
@@ -3313,7 +3313,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x10match_any_region\x18\x0e \x01(\bR\x0ematchAnyRegion\x12-\n" +
 	"\x12is_prefix_selected\x18\xa0\x01 \x01(\bR\x10isPrefixSelected\x126\n" +
 	"\tfollow_up\x18\xa1\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\bfollowUp\x12 \n" +
-	"\vmatch_chain\x18\xa2\x01 \x01(\fR\n" +
+	"\vmatch_chain\x18\x82\x01 \x01(\fR\n" +
 	"matchChain\x12C\n" +
 	"\x0ecoverage_query\x18Z \x01(\v2\x1c.escrowdb.wire.CoverageQueryR\rcoverageQuery\x12:\n" +
 	"\vtransaction\x18\\ \x01(\v2\x18.escrowdb.v1.TransactionR\vtransaction\x12<\n" +
@@ -3506,7 +3506,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12%\n" +
 	"\x0ebalance_digest\x18\x04 \x01(\x06R\rbalanceDigest\x12%\n" +
 	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest\x12\x1a\n" +
-	"\bis_final\x18\xaa\x01 \x01(\bR\aisFinal\"\x95\x02\n" +
+	"\bis_final\x18\xaa\x01 \x01(\bR\aisFinal\"\x84\x02\n" +
 	"\bKeyQuery\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
@@ -3514,11 +3514,10 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05start\x18\x04 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\x06R\x03end\x121\n" +
 	"\x14annotated_account_id\x18\xd2\x01 \x01(\tR\x12annotatedAccountId\x12&\n" +
-	"\x0eannotated_name\x18\xaa\x01 \x01(\fR\rannotatedName\x12!\n" +
-	"\twide_hash\x18\xa0\x01 \x01(\x06H\x00R\bwideHash\x88\x01\x01\x12\x13\n" +
-	"\x04time\x18\xa1\x01 \x01(\x04R\x04timeB\f\n" +
+	"\x0eannotated_name\x18\xaa\x01 \x01(\fR\rannotatedName\x12\x1e\n" +
 	"\n" +
-	"_wide_hash\">\n" +
+	"account_id\x18\x82\x01 \x01(\tR\taccountId\x12\x13\n" +
+	"\x04time\x18\x83\x01 \x01(\x04R\x04time\">\n" +
 	"\fFoundPosting\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record*\xe2\x05\n" +
@@ -3745,7 +3744,6 @@ func file_internal_wire_request_proto_init() {
 	file_internal_wire_request_proto_msgTypes[17].OneofWrappers = []any{}
 	file_internal_wire_request_proto_msgTypes[19].OneofWrappers = []any{}
 	file_internal_wire_request_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_wire_request_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -472,13 +472,6 @@ func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MatchedRegion != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MatchedRegion))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.ClosedAccountQuery != nil {
 		size, err := m.ClosedAccountQuery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -490,6 +483,13 @@ func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.MatchedRegion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MatchedRegion))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ShareForwarding != nil {
 		size, err := m.ShareForwarding.MarshalToSizedBufferVT(dAtA[:i])
@@ -728,15 +728,6 @@ func (m *Terms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.MatchChain) > 0 {
-		i -= len(m.MatchChain)
-		copy(dAtA[i:], m.MatchChain)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MatchChain)))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x92
-	}
 	if m.FollowUp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowUp))
 		i--
@@ -755,6 +746,15 @@ func (m *Terms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.MatchChain) > 0 {
+		i -= len(m.MatchChain)
+		copy(dAtA[i:], m.MatchChain)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MatchChain)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.Transaction != nil {
 		size, err := m.Transaction.MarshalToSizedBufferVT(dAtA[:i])
@@ -2762,17 +2762,18 @@ func (m *KeyQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.Time != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Time))
 		i--
-		dAtA[i] = 0xa
+		dAtA[i] = 0x8
 		i--
-		dAtA[i] = 0x88
+		dAtA[i] = 0x98
 	}
-	if m.WideHash != nil {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.WideHash))
+	if len(m.AccountId) > 0 {
+		i -= len(m.AccountId)
+		copy(dAtA[i:], m.AccountId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AccountId)))
 		i--
-		dAtA[i] = 0xa
+		dAtA[i] = 0x8
 		i--
-		dAtA[i] = 0x81
+		dAtA[i] = 0x92
 	}
 	if m.End != 0 {
 		i -= 8
@@ -3071,12 +3072,12 @@ func (m *Replay) SizeVT() (n int) {
 		l = m.ShareForwarding.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MatchedRegion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MatchedRegion))
+	}
 	if m.ClosedAccountQuery != nil {
 		l = m.ClosedAccountQuery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.MatchedRegion != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MatchedRegion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3156,15 +3157,15 @@ func (m *Terms) SizeVT() (n int) {
 		l = m.Transaction.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.MatchChain)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.IsPrefixSelected {
 		n += 3
 	}
 	if m.FollowUp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowUp))
-	}
-	l = len(m.MatchChain)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3914,8 +3915,9 @@ func (m *KeyQuery) SizeVT() (n int) {
 	if m.End != 0 {
 		n += 9
 	}
-	if m.WideHash != nil {
-		n += 10
+	l = len(m.AccountId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Time != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Time))
@@ -5648,6 +5650,26 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchedRegion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MatchedRegion = &v
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClosedAccountQuery", wireType)
@@ -5684,26 +5706,6 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 160:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MatchedRegion", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MatchedRegion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6233,6 +6235,40 @@ func (m *Terms) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchChain", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MatchChain = append(m.MatchChain[:0], dAtA[iNdEx:postIndex]...)
+			if m.MatchChain == nil {
+				m.MatchChain = []byte{}
+			}
+			iNdEx = postIndex
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsPrefixSelected", wireType)
@@ -6272,40 +6308,6 @@ func (m *Terms) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 162:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MatchChain", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MatchChain = append(m.MatchChain[:0], dAtA[iNdEx:postIndex]...)
-			if m.MatchChain == nil {
-				m.MatchChain = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11148,18 +11150,39 @@ func (m *KeyQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.End = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 160:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WideHash", wireType)
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountId", wireType)
 			}
-			var v uint64
-			if (iNdEx + 8) > l {
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.WideHash = &v
-		case 161:
+			m.AccountId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 131:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Time", wireType)
 			}
@@ -13101,6 +13124,26 @@ func (m *Replay) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchedRegion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MatchedRegion = &v
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClosedAccountQuery", wireType)
@@ -13137,26 +13180,6 @@ func (m *Replay) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 160:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MatchedRegion", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MatchedRegion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13688,6 +13711,37 @@ func (m *Terms) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchChain", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MatchChain = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsPrefixSelected", wireType)
@@ -13727,37 +13781,6 @@ func (m *Terms) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 162:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MatchChain", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MatchChain = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18662,18 +18685,43 @@ func (m *KeyQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.End = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 160:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WideHash", wireType)
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountId", wireType)
 			}
-			var v uint64
-			if (iNdEx + 8) > l {
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.WideHash = &v
-		case 161:
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AccountId = stringValue
+			iNdEx = postIndex
+		case 131:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Time", wireType)
 			}

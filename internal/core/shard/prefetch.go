@@ -53,6 +53,7 @@ func (d *Directory) prefetchAccounts(requests []*wire.Request) {
 // prefetchEvidence prepares the lookups of the IDs of the writes on this shard. A time-ordered ID needs none, since it probes no run.
 func (l *Leader) prefetchEvidence(requests []*wire.Request) {
 	keys := make([]lookup.Key, 0, accounts.PrefetchBatchSize)
+	var accountIDs []byte // The keys refer to it, so they need one allocation in all.
 	for _, request := range requests {
 		_, text := ids.Split(request.GetPaymentId())
 		if text == "" || l.turn.GetShard(request.Account) != l.shard {
@@ -60,7 +61,11 @@ func (l *Leader) prefetchEvidence(requests []*wire.Request) {
 		}
 		l.nameBuffer = append(l.nameBuffer[:0], text...)
 		if name := postings.NewName(l.nameBuffer); !name.Packed.IsValid() {
-			keys = append(keys, lookup.NewPaymentKey([]byte(request.Account), l.turn.Region, &name))
+			if accountIDs == nil {
+				accountIDs = make([]byte, 0, len(requests)*len(request.Account))
+			}
+			accountIDs = append(accountIDs, request.Account...)
+			keys = append(keys, lookup.NewPaymentKey(accountIDs[len(accountIDs)-len(request.Account):], l.turn.Region, &name))
 		} else if len(keys) == 0 {
 			return // A client uses one kind of ID.
 		}

@@ -5,7 +5,7 @@ func init() {
 		{"repeat_trusts_incomplete_filter", "", []substitution{{"core/ledger/evidence.go", "if !match.IsFound && matchErr == nil", "if match.IsFound && matchErr == nil"}}},
 	}
 	unitBugs[unitTest{"testtools/sim", "TestNewWritesNeedNoStoreWhereAnotherAccountHasArchivedTheirName"}] = []plantedBug{
-		{"filter_key_omits_account", "", []substitution{{"core/ledger/lookup/keys.go", "k.Hash, xxhash.Sum64(accountID))", "k.Hash, xxhash.Sum64(nil))"}}},
+		{"filter_key_omits_account", "", []substitution{{"core/ledger/lookup/wide_key.go", "k.Hash, accountHash)", "k.Hash, accountHash&0)"}}},
 		{"filter_is_not_rebuilt", "", []substitution{{"core/shard/archiving/worker.go", "version.V7 && w.ledger.Index.HasRebuildStep()", "version.V7 && false"}}},
 	}
 	plantedBugs = append(plantedBugs,

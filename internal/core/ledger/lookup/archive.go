@@ -55,10 +55,7 @@ func (x *Index) findArchivedItems(key Key) (items []evidenceItem, _ error) {
 		}
 		return items, nil
 	}
-	numbers, err := x.listFilterHits(key.getFilterKey())
-	if err == nil && key.wideHash != 0 {
-		numbers, err = x.appendNarrowSegmentHits(numbers, key)
-	}
+	numbers, err := x.listSegmentHits(&key)
 	if err == nil && key.time > x.history.Archive.FirstOrder && key.time <= history.GetTimeOrder(table.GetEnd(table.DeletedCount).Clock) {
 		// A segment indexes by time the IDs of its own period and of the one before.
 		var first int
@@ -81,15 +78,27 @@ func (x *Index) findArchivedItems(key Key) (items []evidenceItem, _ error) {
 	return items, err
 }
 
-// listFilterHits returns the numbers of the deleted segments that the filter has for key.
-func (x *Index) listFilterHits(key storage.IndexKey) ([]uint64, error) {
+// requireFilter returns an error, which may be an archive.Miss, unless the filter has the keys of all deleted segments.
+func (x *Index) requireFilter() error {
 	if x.history.Archive.Cache == nil {
-		return nil, history.ErrNoArchive
+		return history.ErrNoArchive
 	}
 	if !x.HasCompleteFilter() {
-		return nil, x.history.Archive.Cache.NewMiss(x.shard)
+		return x.history.Archive.Cache.NewMiss(x.shard)
 	}
-	numbers, err := x.Filter.Index.Find(storage.IndexKey{Hash: key.Hash & storedHashMask, Order: key.Order}, nil)
+	return nil
+}
+
+// listFilterHits returns the numbers of the deleted segments that the filter has for key.
+func (x *Index) listFilterHits(key storage.IndexKey) ([]uint64, error) {
+	if err := x.requireFilter(); err != nil {
+		return nil, err
+	}
+	return x.appendFilterHits(nil, x.Filter.Index, key)
+}
+
+func (x *Index) appendFilterHits(numbers []uint64, filter *storage.Index, key storage.IndexKey) ([]uint64, error) {
+	numbers, err := filter.Find(storage.IndexKey{Hash: key.Hash & storedHashMask, Order: key.Order}, numbers)
 	return slices.DeleteFunc(numbers, func(number uint64) bool { return number >= uint64(x.history.Archive.DeletedCount) }), err
 }
 

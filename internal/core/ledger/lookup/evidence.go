@@ -159,16 +159,18 @@ func (x *Index) ApplyEvidence(reader *codec.Reader) error {
 	return reader.Err()
 }
 
-// PrefetchEvidence prepares the lookups that AppendEvidence makes for up to storage.MaxPrefetchKeys keys.
+// PrefetchEvidence prepares the lookups that AppendEvidence makes for up to accounts.PrefetchBatchSize results of NewPaymentKey.
 func (x *Index) PrefetchEvidence(keys []Key) {
-	var buffer [storage.MaxPrefetchKeys]storage.IndexKey
+	var buffer [storage.MaxPrefetchKeys]storage.IndexKey // That is maxWideKeyCount for each.
 	for index, key := range keys {
 		buffer[index] = key.IndexKey
 	}
 	if x.Keys.Prefetch(buffer[:len(keys)]); x.history.Archive.DeletedCount > 0 {
-		for index, key := range keys {
-			buffer[index] = key.getFilterKey()
+		wideKeys := buffer[:0]
+		for index := range keys {
+			wideKeys = x.appendWideKeys(wideKeys, &keys[index])
 		}
-		x.Filter.Index.Prefetch(buffer[:len(keys)])
+		x.Filter.Index.Prefetch(wideKeys)
+		x.RebuiltFilter.Index.Prefetch(wideKeys)
 	}
 }

@@ -1,10 +1,7 @@
 package lookup
 
 import (
-	"cmp"
 	"fmt"
-
-	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
@@ -26,27 +23,17 @@ type Key struct {
 	time uint64
 	// origin is that of the key's postings, or noOrigin if other regions do not have the key.
 	origin int
-	// wideHash is 0 except in the result of NewPaymentKey. It replaces Hash in the filter keys of a segment with HasWideFilterKeys.
-	wideHash uint64
+	// accountID is nil except in the result of NewPaymentKey. It determines the wide keys.
+	accountID []byte
 }
 
 const noOrigin = -1
 
-// NewPaymentKey returns the key of a payment of origin on an account.
+// NewPaymentKey returns the key of a payment of origin on an account. It refers to accountID.
 func NewPaymentKey(accountID []byte, origin int, name *postings.Name) Key {
 	key := NewLocalPaymentKey(accounts.HashID(accountID), origin, name)
-	key.setWideHash(accountID)
+	key.accountID = accountID
 	return key
-}
-
-// setWideHash takes the account of the payment. Hash has only 24 bits of its ID, so the writes with one name, such as all openings, share few values.
-func (k *Key) setWideHash(accountID []byte) {
-	k.wideHash = postings.MixHash(k.Hash, xxhash.Sum64(accountID))&storedHashMask&^anchorBit | 1
-}
-
-// getFilterKey returns the key in a filter that has wide keys.
-func (k *Key) getFilterKey() storage.IndexKey {
-	return storage.IndexKey{Hash: cmp.Or(k.wideHash, k.Hash) & storedHashMask, Order: k.time}
 }
 
 // NewLocalPaymentKey is NewPaymentKey for the account whose accounts.HashID is shortIDHash. The result finds no deleted segment, so

@@ -35,7 +35,7 @@ func (x *Index) CollectOmittedCopies(write *postings.Posting) (missErr error) {
 // askOwner returns what the region that decides the IDs of key's origin has under key, up to the end of the deleted segments.
 func (x *Index) askOwner(key Key) ([]evidenceItem, error) {
 	lookups, table := &x.peerLookups, &x.history.Archive.SegmentTable
-	id := peerLookupID{key.Hash, table.DeletedCount, key.wideHash}
+	id := peerLookupID{key.Hash, table.DeletedCount, string(key.accountID)}
 	switch items, found := lookups.findAnswer(id); {
 	case found:
 		return items, nil
@@ -43,7 +43,7 @@ func (x *Index) askOwner(key Key) ([]evidenceItem, error) {
 		return nil, table.Cache.NewMiss(x.shard)
 	case lookups.pending[id] == nil:
 		x.askPeer(id, &wire.KeyQuery{
-			Origin: uint32(key.origin), Hash: key.Hash, Order: key.Order, WideHash: &key.wideHash, Time: key.time, End: table.GetEnd(table.DeletedCount).Clock,
+			Origin: uint32(key.origin), Hash: key.Hash, Order: key.Order, AccountId: id.accountID, Time: key.time, End: table.GetEnd(table.DeletedCount).Clock,
 		})
 	}
 	return nil, lookups.pending[id]
@@ -51,7 +51,7 @@ func (x *Index) askOwner(key Key) ([]evidenceItem, error) {
 
 // findOwnedPostings is FindPostings for a query of askOwner.
 func (x *Index) findOwnedPostings(query *wire.KeyQuery) (postingList []*wire.FoundPosting, _ error) {
-	key := Key{IndexKey: storage.IndexKey{Hash: query.Hash, Order: query.Order}, time: query.Time, origin: int(query.Origin), wideHash: query.GetWideHash()}
+	key := Key{IndexKey: storage.IndexKey{Hash: query.Hash, Order: query.Order}, time: query.Time, origin: int(query.Origin), accountID: []byte(query.AccountId)}
 	if err := x.RunWithoutPeers(func() error { return x.FindCandidates(key) }); err != nil {
 		return nil, err
 	}

@@ -39,8 +39,8 @@ type peerLookups struct {
 type peerLookupID struct {
 	hash          uint64
 	segmentNumber int
-	// wideHash is set for a lookup in the owner's filter, which covers all segments before segmentNumber.
-	wideHash uint64
+	// accountID is set for a lookup in the owner's filter, which covers all segments before segmentNumber.
+	accountID string
 }
 
 const maxPeerAnswers = 8192
@@ -137,7 +137,7 @@ func (x *Index) askPeer(id peerLookupID, query *wire.KeyQuery) {
 // CanFindPostings reports whether the history has all postings that query selects.
 func (x *Index) CanFindPostings(query *wire.KeyQuery) bool {
 	origin := int(query.GetOrigin())
-	if query.GetWideHash() != 0 {
+	if query.GetAccountId() != "" {
 		return origin < x.history.CountOrigins() && x.decidesIDsOf(origin)
 	}
 	return query != nil && origin < x.history.CountOrigins() && x.history.GetHistoryFloor(origin) >= query.End && x.history.GetSummaryTimestamp(origin) <= query.Start
@@ -145,7 +145,7 @@ func (x *Index) CanFindPostings(query *wire.KeyQuery) bool {
 
 // FindPostings answers another region's query, which CanFindPostings must accept. The error may be an archive.Miss.
 func (x *Index) FindPostings(query *wire.KeyQuery) (postingList []*wire.FoundPosting, err error) {
-	if query.GetWideHash() != 0 {
+	if query.GetAccountId() != "" {
 		return x.findOwnedPostings(query)
 	}
 	first, firstErr := x.history.Archive.FindSegmentNumber(func(record *wire.Segment) bool { return record.Clock > query.Start })

@@ -1,8 +1,6 @@
 package lookup
 
 import (
-	"slices"
-
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 )
@@ -65,25 +63,11 @@ func (x *Index) rebuildKeys(period timedPeriod, first, count uint64) error {
 	return x.history.ScanArrivals(first, count, func(record *postings.Record) error {
 		filter.arrivalCount++
 		var buffer [maxKeysPerRecord]Key
-		if keys := x.appendSegmentKeys(buffer[:0], record); len(keys) > 0 && !period.contains(keys[0]) {
-			if x.widenKey(&keys[0], record); keys[0].wideHash != 0 {
-				filter.Index.Insert(keys[0].getFilterKey(), uint64(filter.segmentCount))
-			}
+		if keys := x.appendSegmentKeys(buffer[:0], record); len(keys) > 0 && hasPaymentKey(record) && !period.contains(keys[0]) {
+			filter.Index.Insert(keys[0].getWideKey(record), uint64(filter.segmentCount))
 		}
 		return nil
 	})
-}
-
-// appendNarrowSegmentHits appends the numbers of the deleted segments without HasWideFilterKeys that may have the payment with key.
-func (x *Index) appendNarrowSegmentHits(numbers []uint64, key Key) ([]uint64, error) {
-	rebuiltCount, deletedCount := uint64(x.CountRebuiltSegments()), uint64(x.history.Archive.DeletedCount)
-	numbers, err := x.RebuiltFilter.Index.Find(key.getFilterKey(), numbers)
-	numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return number >= deletedCount })
-	if err != nil || rebuiltCount >= deletedCount {
-		return numbers, err
-	}
-	narrowHits, err := x.listFilterHits(storage.IndexKey{Hash: key.Hash, Order: key.time})
-	return append(numbers, slices.DeleteFunc(narrowHits, func(number uint64) bool { return number < rebuiltCount })...), err
 }
 
 // mayOmitForeignPayments reports whether a lookup can miss another region's payment in a deleted segment; see FilterCheck.

@@ -6,8 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -55,4 +58,32 @@ func TestRebuiltFilterHasTheOmittedWrites(t *testing.T) {
 	c.RestartReplica(US, c.GetShard(US).GetShard())
 	require.Equal(t, 2, c.GetShard(US).Index.CountRebuiltSegments())
 	requireMatchesOfEU(c)
+}
+
+// Either half may rebuild a damaged segment that both share.
+func TestSegmentHasTheSameBytesAfterASplit(t *testing.T) {
+	c := NewArchivingCluster(t)
+	target := c.GetShard(US)
+	for index := range 20 {
+		accountID := FindIDOnShard(fmt.Sprint("us.customer-", index, "-"), target.GetShard())
+		c.RequireConfirmed(US, NewOpening(accountID, 1))
+		c.RequireOutcome(US, NewWrite(postings.KindCapture, accountID, "refused", 1, postings.AppendCaptureDetail(nil, "absent", 0, nil)), pb.Reason_hold_not_found)
+	}
+	c.ApplyEntry(target, ledger.AppendSeal(c.StartEntry(), 1))
+	buildSegment := func() (content []byte) {
+		builder := target.Index.NewSegmentBuilder(1)
+		for builder.Objects.HasWideFilterKeys = true; !builder.IsFinished(); {
+			_, data, err := builder.RunStep()
+			require.NoError(t, err)
+			content = append(content, data...)
+		}
+		return content
+	}
+	expected, accountCount := buildSegment(), target.Accounts.CountAccounts()
+	target.Accounts.SetShard(ids.ShardMap{InitialCount: ShardCount, Count: 2 * ShardCount}, target.GetShard())
+	for target.Accounts.NeedsCompaction() {
+		target.Accounts.ContinueCompaction()
+	}
+	require.Less(t, target.Accounts.CountAccounts(), accountCount)
+	require.Equal(t, expected, buildSegment())
 }

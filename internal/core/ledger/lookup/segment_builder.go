@@ -220,24 +220,13 @@ func (b *SegmentBuilder) addKeys(record *postings.Record) error {
 		if b.period.contains(key) || b.OmitsForeignPayments && record.Origin != b.index.region && record.IsFoundByOwnerOnly() {
 			continue
 		}
-		if index == 0 && b.Objects.HasWideFilterKeys {
-			b.index.widenKey(&key, record)
+		hash := key.Hash
+		if index == 0 && b.Objects.HasWideFilterKeys && hasPaymentKey(record) {
+			hash = key.getWideKey(record).Hash
 		}
-		b.addFilterKey(key.getFilterKey().Hash, key.time)
+		b.addFilterKey(hash, key.time)
 	}
 	return nil
-}
-
-// widenKey takes the first result of appendSegmentKeys. It sets the wideHash if that is the key of the ID of record, unless a split has
-// moved the account to another shard, which may have removed its ID.
-func (x *Index) widenKey(key *Key, record *postings.Record) {
-	switch {
-	case x.accounts.IsForeignPosting(&record.Posting):
-	case record.IsRefused():
-		key.setWideHash(record.AccountID)
-	case record.IsRequested():
-		key.setWideHash(x.accounts.GetAccountID(record.Account))
-	}
 }
 
 // writeBuckets writes the next entries of the current part. After its last, it starts another unless all keys are written.

@@ -101,7 +101,7 @@ func (p *Peers) FindPostings(query *wire.KeyQuery, done func(postings []*wire.Fo
 	p.turn.Counters["archive_peer_lookups"]++
 	request := &wire.Request{Operation: wire.Operation_FIND_POSTINGS, KeyQuery: query}
 	finishCall := func(response *wire.Response, err error) { done(response.GetFoundPostings(), err) }
-	if query.WideHash != nil && len(p.calls) < maxPeerCalls {
+	if query.AccountId != "" && len(p.calls) < maxPeerCalls {
 		p.sendCall(&peerCall{request: request, regions: []int{p.turn.Lifecycles.GetDecider(int(query.Origin))}, done: finishCall})
 	} else {
 		p.startCall(request, finishCall)
