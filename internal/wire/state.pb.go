@@ -1156,8 +1156,10 @@ type StoredReservation struct {
 	Timestamp uint64 `protobuf:"fixed64,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// 0, or the lowest timestamp of a freeze or closure of the account that the shard has applied since.
 	RestrictionTimestamp uint64 `protobuf:"fixed64,8,opt,name=restriction_timestamp,json=restrictionTimestamp,proto3" json:"restriction_timestamp,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// 0, or the highest timestamp among this region's ordered postings on the account since it last had no reservation. Cluster version 7.
+	LatestTimestamp uint64 `protobuf:"fixed64,9,opt,name=latest_timestamp,json=latestTimestamp,proto3" json:"latest_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredReservation) Reset() {
@@ -1242,6 +1244,13 @@ func (x *StoredReservation) GetTimestamp() uint64 {
 func (x *StoredReservation) GetRestrictionTimestamp() uint64 {
 	if x != nil {
 		return x.RestrictionTimestamp
+	}
+	return 0
+}
+
+func (x *StoredReservation) GetLatestTimestamp() uint64 {
+	if x != nil {
+		return x.LatestTimestamp
 	}
 	return 0
 }
@@ -3917,7 +3926,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x1a.escrowdb.wire.SeedRequestR\arequest\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.escrowdb.wire.SeedPositionR\bposition\x12\x1a\n" +
 	"\baccounts\x18\x03 \x01(\fR\baccounts\x12B\n" +
-	"\x0efreeze_changes\x18\x04 \x03(\v2\x1b.escrowdb.wire.FreezeChangeR\rfreezeChanges\"\x99\x02\n" +
+	"\x0efreeze_changes\x18\x04 \x03(\v2\x1b.escrowdb.wire.FreezeChangeR\rfreezeChanges\"\xc4\x02\n" +
 	"\x11StoredReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12!\n" +
@@ -3927,7 +3936,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12-\n" +
 	"\x12rights_unreachable\x18\x06 \x01(\bR\x11rightsUnreachable\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\x123\n" +
-	"\x15restriction_timestamp\x18\b \x01(\x06R\x14restrictionTimestamp\"\xee\x01\n" +
+	"\x15restriction_timestamp\x18\b \x01(\x06R\x14restrictionTimestamp\x12)\n" +
+	"\x10latest_timestamp\x18\t \x01(\x06R\x0flatestTimestamp\"\xee\x01\n" +
 	"\x06Layout\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12!\n" +

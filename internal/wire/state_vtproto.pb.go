@@ -1161,6 +1161,12 @@ func (m *StoredReservation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LatestTimestamp))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.RestrictionTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestrictionTimestamp))
@@ -4024,6 +4030,9 @@ func (m *StoredReservation) SizeVT() (n int) {
 		n += 9
 	}
 	if m.RestrictionTimestamp != 0 {
+		n += 9
+	}
+	if m.LatestTimestamp != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -8142,6 +8151,16 @@ func (m *StoredReservation) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RestrictionTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestTimestamp", wireType)
+			}
+			m.LatestTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LatestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -17036,6 +17055,16 @@ func (m *StoredReservation) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RestrictionTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestTimestamp", wireType)
+			}
+			m.LatestTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LatestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

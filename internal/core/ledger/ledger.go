@@ -143,9 +143,12 @@ func (l *Ledger) GetCreditCursor(shard int) stream.Cursor { return l.credits[sha
 
 // AppendPosting appends a posting of this region to its stream, and applies it.
 func (l *Ledger) AppendPosting(posting *postings.Posting) error {
-	l.payloadBuffer = posting.AppendTo(l.payloadBuffer[:0])
 	var record postings.Record
 	record.Posting = *posting // A composite literal would be copied twice.
+	if !l.Reservations.IsEmpty() {
+		l.setPreviousTimestamp(&record.Posting)
+	}
+	l.payloadBuffer = record.AppendTo(l.payloadBuffer[:0])
 	return l.postEncoded(&record, l.payloadBuffer)
 }
 

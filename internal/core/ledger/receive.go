@@ -39,6 +39,10 @@ func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
 			if l.version >= version.V6 {
 				l.credits[shard].receivedTimestamp = l.creditBatch[index].Timestamp
 			}
+			if posting := &l.creditBatch[index].Posting; posting.IsTransactionPart() && l.setPreviousTimestamp(posting) {
+				l.payloadBuffer = posting.AppendTo(l.payloadBuffer[:0])
+				payload = l.payloadBuffer
+			}
 			l.settleReservation(&l.creditBatch[index].Posting)
 			if err := l.postEncoded(&l.creditBatch[index], payload); err != nil {
 				return err

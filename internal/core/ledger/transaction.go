@@ -152,7 +152,7 @@ func (l *Ledger) prepareTransaction(write *Write, exists bool) Result {
 // addReservation is postWrite for a decided reservation. The decision is dated after result.Timestamp, and so after its funding.
 // From version.V7 it also stores an amount of 0, so that a freeze or closure of that payer waits for the decision.
 func (l *Ledger) addReservation(write *Write, result Result) error {
-	if result.Timestamp = l.clock; result.Reservation.Amount > 0 || l.version >= version.V7 {
+	if result.Timestamp = l.clock; result.Refusal == pb.Reason_none && (result.Reservation.Amount > 0 || l.version >= version.V7) {
 		l.Reservations.Add(&wire.StoredReservation{
 			Id: write.Reservation.ID, Account: uint32(write.Account), PaymentName: write.PaymentName.String(), DeciderId: string(write.Reservation.DeciderID),
 			Amount: result.Reservation.Amount, RightsUnreachable: result.Reservation.RightsUnreachable, Timestamp: l.clock,

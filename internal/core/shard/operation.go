@@ -102,7 +102,7 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 	case wire.Operation_GET_STATEMENT:
 		l.serveAccountRead(operation, l.reader.StartStatement)
 	case wire.Operation_READ_ARRIVALS:
-		l.serveDebitRead(operation, l.serveFeedPage) // The feed lists no credit, so it need not wait for any.
+		l.serveDebitRead(operation, l.serveOrderedFeedPage) // The feed lists no credit, so it need not wait for any.
 	case wire.Operation_READ_ACCOUNTS:
 		l.serveAccountPage(operation)
 	case wire.Operation_GET_POSITION:

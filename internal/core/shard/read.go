@@ -35,7 +35,8 @@ func (l *Leader) serveAccountRead(operation *call.Operation, respond continuatio
 	switch {
 	case !found || !l.coversToken(operation):
 		l.serveRead(operation, func(operation *call.Operation) { l.serveAccountRead(operation, respond) })
-	case operation.Operation == wire.Operation_GET_ACCOUNT:
+	// A token beyond the clock may be that of a session read, whose replica has applied more than this one. A copy would lack that.
+	case operation.Operation == wire.Operation_GET_ACCOUNT && cut.NewVector(operation.Token)[l.turn.Region] <= l.ledger.GetClock():
 		response, err := l.reader.NewAccountResponse(operation, new(l.ledger.Accounts.GetAccount(key)))
 		if l.handleReadError(operation, err) {
 			return

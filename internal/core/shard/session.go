@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/core/shard/query"
 	"woodhaven.example/escrowdb/internal/core/waitqueue"
@@ -13,7 +16,7 @@ import (
 )
 
 // sessionReads answers the reads with consistency=session from a replica's applied state, whether it leads or not. It needs no quorum
-// round and no other shard, and watches no account. A replica that cannot answer says NOT_LEADER, and the router tries another.
+// round, watches no account, and asks another shard only about an old reservation. A replica that cannot answer says NOT_LEADER, and the router tries another.
 type sessionReads struct {
 	replica *Replica
 	reader  *query.Reader
@@ -23,6 +26,14 @@ type sessionReads struct {
 	gatewayReads waitqueue.Queue[*call.Operation]
 	cutNumber    uint64
 	sweepTimer   timing.Timer
+	// clockSamples is in ascending order.
+	clockSamples []clockSample
+}
+
+// clockSample says that every reservation with a higher timestamp than clock was committed after time.
+type clockSample struct {
+	time  time.Duration
+	clock cut.Timestamp
 }
 
 func newSessionReads(replica *Replica) *sessionReads {
@@ -74,7 +85,45 @@ func (s *sessionReads) serveRead(operation *call.Operation) {
 	}
 }
 
+// readAccount first asks the deciders of the account's old reservations, since their transactions may be confirmed for longer than timing.MaxSessionLag.
 func (s *sessionReads) readAccount(operation *call.Operation) {
+	switch key, hasOld := s.findOldReservation(operation.Account); {
+	case !hasOld:
+		s.readSettledAccount(operation)
+	case s.replica.leader == nil:
+		s.declineRead(operation)
+	default:
+		s.replica.leader.participant.AwaitParts(key, operation.Deadline, func() { s.readSettledAccount(operation) })
+	}
+}
+
+// findOldReservation reports whether an account has a reservation that is not known to be younger than timing.MaxSessionLag.
+func (s *sessionReads) findOldReservation(accountID string) (key postings.AccountKey, hasOld bool) {
+	r := s.replica
+	if r.Reservations.IsEmpty() {
+		return 0, false
+	}
+	limit := cut.Timestamp(math.MaxUint64)
+	if s.dropOldSamples(); len(s.clockSamples) > 0 {
+		limit = s.clockSamples[0].clock + 1
+	}
+	key, exists := r.Accounts.FindAccount([]byte(accountID))
+	return key, exists && r.Reservations.HasReservationBefore(key, limit)
+}
+
+func (s *sessionReads) dropOldSamples() {
+	s.clockSamples = slices.DeleteFunc(s.clockSamples, func(sample clockSample) bool { return sample.time < s.replica.turn.Now-timing.MaxSessionLag })
+}
+
+// sampleClock leaves half of timing.MaxSessionLag to the replica's own lag.
+func (s *sessionReads) sampleClock() {
+	s.dropOldSamples()
+	if r, sampleTime := s.replica, s.replica.turn.Now-timing.MaxSessionLag/2; r.group.IsFreshSince(sampleTime) {
+		s.clockSamples = append(s.clockSamples, clockSample{sampleTime, r.GetClock()})
+	}
+}
+
+func (s *sessionReads) readSettledAccount(operation *call.Operation) {
 	if !s.reader.DeferAccountRead(operation, s.replyWithAccount) {
 		s.replyWithAccount(operation)
 	}
@@ -164,6 +213,7 @@ func (s *sessionReads) handleTick() {
 		s.replica.group.EnableFreshness()
 	}
 	if s.reader.Tick(); s.sweepTimer.TryFire(s.replica.turn.Now, timing.MaxSessionLag/10) {
+		s.sampleClock()
 		s.pollWaiters(&s.cutWaiters)
 		s.pollWaiters(&s.entryWaiters)
 		s.pollWaiters(&s.gatewayReads)

@@ -6,6 +6,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/legs"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/admission"
@@ -147,7 +148,7 @@ func (l *Leader) finishDecision(operation *call.Operation, decision *transaction
 		// A payer's part is delivered like a credit, so ResolvedPayees has the payers too.
 		l.credits.ReplyAfterCredits(operation, &wire.Response{
 			Reason: result.Refusal, Origin: uint32(l.turn.Region), Timestamp: result.Timestamp, ReplayOutcome: result.Replay,
-			Payment: &pb.Payment{Transaction: decision.Transaction},
+			CrossRegion: result.CrossRegion, Payment: &pb.Payment{Transaction: decision.Transaction},
 		})
 	case result.Outcome == ledger.Conflict:
 		l.replyConflict(operation)
@@ -175,6 +176,13 @@ func (l *Leader) serveDebitRead(operation *call.Operation, respond continuation)
 			l.serveShardRead(operation, respond)
 		}
 	})
+}
+
+// serveOrderedFeedPage waits until the shard has every part that must precede one of its present postings in the feed.
+func (l *Leader) serveOrderedFeedPage(operation *call.Operation) {
+	var required cut.Vector
+	required[l.turn.Region] = l.ledger.Reservations.GetLatestTimestamp()
+	l.cuts.waitForCut(operation, required, 0, func() { l.serveFeedPage(operation) })
 }
 
 // serveBalanceBound requires that the shard has the account, and the credits that this region confirmed before operation arrived.

@@ -182,9 +182,10 @@ func (l *Leader) rejectIfBacklogged(operation *call.Operation) bool {
 	return false
 }
 
-// hasWaitedForPeer reports whether this or a recent attempt of a write has waited for another region.
+// hasWaitedForPeer reports whether this or a recent attempt of a write has waited for another region. A transaction learns that
+// from the answers that it has used, since a refusal need not wait for the first payer's reservation.
 func (l *Leader) hasWaitedForPeer(operation *call.Operation) bool {
-	return operation.CrossRegion || !operation.LocalOnly && l.deferred.containsWrite(operation, l.getStoredName)
+	return operation.CrossRegion || !operation.LocalOnly && operation.Operation != wire.Operation_TRANSACTION && l.deferred.containsWrite(operation, l.getStoredName)
 }
 
 func releaseWatch(operation *call.Operation) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -25,6 +26,21 @@ func CheckFeedPage(partition Partition, finalTime time.Time, page *pb.ListChange
 		if !partition.hasAccount(change.GetAccountId()) || !change.GetTime().AsTime().After(finalTime) && (page.GetRestoreCount() == 0 || !keepsTimeInReplay(change)) {
 			return fmt.Errorf("{%v} follows a page of partition %q with final_time %v", change, partition, finalTime)
 		}
+	}
+	return nil
+}
+
+// CheckLocalOrder returns an error unless the feed of a region that was never restored has its own writes on each account in the order of their times.
+func CheckLocalOrder(regionName string, changes []*pb.Payment) error {
+	lastChanges := map[string]*pb.Payment{}
+	for _, change := range changes {
+		if !strings.HasPrefix(change.GetId(), regionName+".") || change.GetKind() == pb.PaymentKind_duplicate {
+			continue
+		}
+		if last := lastChanges[change.GetAccountId()]; change.GetTime().AsTime().Before(last.GetTime().AsTime()) {
+			return fmt.Errorf("{%v} follows the later {%v}", change, last)
+		}
+		lastChanges[change.GetAccountId()] = change
 	}
 	return nil
 }

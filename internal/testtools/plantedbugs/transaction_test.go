@@ -29,6 +29,9 @@ func init() {
 		plantedBug{"pending_read_lacks_part", "local_delay,pause", []substitution{
 			{"core/shard/transaction.go", "case reservations.IsEmpty(), ", "case true, "},
 		}},
+		plantedBug{"feed_lists_parts_at_their_arrival", "local_delay", []substitution{
+			{"core/ledger/posting_order.go", "if l.version < version.V7 ||", "if l.version >= version.V7 ||"},
+		}},
 		plantedBug{"token_omits_later_payers", "partition,pause", []substitution{
 			{"node/server/convert_token.go", "legs.ListChangedAccounts(transaction.Legs), true", "legs.ListChangedAccounts(transaction.Legs[:1]), true"},
 		}},
@@ -39,6 +42,9 @@ func init() {
 	scenarioBugs = append(scenarioBugs,
 		plantedBug{"decision_precedes_reservation", "", []substitution{
 			{"core/shard/transaction/decider.go", "d.ObservedClock = max(d.ObservedClock, response.Reservation.GetClock())", ""},
+		}},
+		plantedBug{"copy_precedes_session_token", "", []substitution{
+			{"core/shard/read.go", " && cut.NewVector(operation.Token)[l.turn.Region] <= l.ledger.GetClock():", ":"},
 		}},
 		plantedBug{"reply_ignores_reservation", "", []substitution{
 			{"core/ledger/progress.go", "return !l.Reservations.IsUnsettled(posting.Account)", "return true"},
@@ -52,7 +58,25 @@ func init() {
 	)
 	for testName, bugs := range map[string][]plantedBug{
 		"TestRestrictionOfAnEmptyPayerWaitsForItsTransaction": {
-			{"empty_payer_reserves_nothing", "", []substitution{{"core/ledger/transaction.go", "|| l.version >= version.V7 {", "|| l.version > version.Latest {"}}},
+			{"empty_payer_reserves_nothing", "", []substitution{{"core/ledger/transaction.go", "|| l.version >= version.V7) {", "|| l.version > version.Latest) {"}}},
+		},
+		"TestRepeatedReservationIsRefusedAgain": {
+			{"store_refused_reservation", "", []substitution{{"core/ledger/transaction.go", "result.Refusal == pb.Reason_none && (", "("}}},
+		},
+		"TestFeedHasThePartsOfABusyPayerInOrder": {
+			{"feed_passes_pending_part", "", []substitution{{"core/shard/query/feed_order.go", "if r.ledger.Reservations.HasReservationBefore(", "if false && r.ledger.Reservations.HasReservationBefore("}}},
+		},
+		"TestFeedHasAWriteThatFollowsAnOpenReservation": {
+			{"feed_ends_before_confirmed_write", "", []substitution{{"core/shard/transaction.go", "= l.ledger.Reservations.GetLatestTimestamp()", "= 0"}}},
+		},
+		"TestFinalTimeOfAReaderThatIsBehindReachesItsStart": {
+			{"final_time_ignores_start", "", []substitution{{"core/shard/query/feed.go", "min(scan.startTimestamp-1, present)", "min(0, present)"}}},
+		},
+		"TestSessionReadHasEveryOldPartOrFails": {
+			{"session_read_ignores_reservation", "", []substitution{{"core/shard/session.go", "case !hasOld:", "case !hasOld || true:"}}},
+		},
+		"TestEveryAnswerOfARefusedTransactionHasOneCrossRegion": {
+			{"decision_counts_unused_borrow", "", []substitution{{"core/shard/write.go", "operation.Operation != wire.Operation_TRANSACTION && l.deferred", "l.deferred"}}},
 		},
 		"TestSweepMovesNoLessThanTheLowestBalance": {
 			{"shortfall_omits_drawdown", "", []substitution{{"core/shard/borrow/shortfall.go", " + max(0, b.getDrawdown(debit))", ""}}},

@@ -245,6 +245,9 @@ func (f *feedReader) readToEnd() {
 func (f *feedReader) verifyFeed() {
 	f.readToEnd()
 	f.s.counters["sim_feed_changes"] += uint64(len(f.changes))
+	if err := checker.CheckLocalOrder(f.s.cluster.Regions[f.region].Name, f.changes); err != nil && !f.s.hasRestoredRegion() {
+		failRun("the feed of region %d: %v", f.region, err)
+	}
 	if f.s.checker.RecordFeed(f.region, f.changes); f.books != nil {
 		f.books.verifyReads()
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/node/server"
 )
 
@@ -56,6 +58,58 @@ func TestRepeatedReservationPassesTheWriteThatItBlocks(t *testing.T) {
 	require.Equal(t, "none", r.awaitWrite(transaction).Reason.String())
 	require.Equal(t, "insufficient_funds", r.awaitWrite(withdrawal).Reason.String())
 	require.Positive(t, r.sumHostCounters("writes_blocked"))
+}
+
+// The reply with the second payer's refusal is lost.
+func TestRepeatedReservationIsRefusedAgain(t *testing.T) {
+	r, firstID, secondID := startTwoShardRun(t)
+	decider := r.getPreferredLeader(0)
+	replyPath := &r.network.links[r.getPreferredLeader(1).index][decider.index]
+	r.executeOperation(regionUS, `{"freeze_account": {"account_id": %q, "id": "us.freeze"}}`, secondID)
+	replyPath.blocked, r.regions[regionUS].servers = 1, []*node{decider}
+	transaction := r.sendText(regionUS, server.DefaultTimeout, "%s", r.formatJointPayment(firstID, secondID, 1))
+	r.runFor(60 * time.Millisecond)
+	replyPath.blocked = 0
+	require.Equal(t, "account_frozen", r.awaitWrite(transaction).Reason.String())
+}
+
+// The decider's shard loses its quorum between a confirmation and the delivery of the second payer's part.
+func TestSessionReadHasEveryOldPartOrFails(t *testing.T) {
+	r, firstID, secondID := startTwoShardRun(t)
+	home, reservations := r.regions[regionUS], &r.getPreferredLeader(1).process.host.GetLedger(1).Reservations
+	readSession := func() *pb.Result {
+		return r.awaitResult(r.sendText(regionUS, server.DefaultTimeout, `{"get_account": {"id": %q, "consistency": "session"}}`, secondID))
+	}
+	home.servers = []*node{r.getPreferredLeader(0)}
+	r.awaitWrite(r.sendText(regionUS, server.DefaultTimeout, "%s", r.formatJointPayment(firstID, secondID, 51)))
+	for _, id := range home.placement[0] {
+		home.nodes[id.Index()].killProcess()
+	}
+	home.servers = []*node{r.getPreferredLeader(1)}
+	require.NotNil(t, readSession().GetAccount(), "a recent reservation delays no read")
+	r.runFor(timing.MaxSessionLag)
+	require.False(t, reservations.IsEmpty())
+	require.NotNil(t, readSession().GetError())
+
+	for _, id := range home.placement[0] {
+		home.nodes[id.Index()].startProcess()
+	}
+	r.waitUntilRecovered()
+	require.Equal(t, "50", readSession().GetAccount().GetBalance())
+}
+
+// The first payer has to borrow, but the frozen one refuses before that.
+func TestEveryAnswerOfARefusedTransactionHasOneCrossRegion(t *testing.T) {
+	r := startClockRun(t, 2)
+	farID := r.openPlacedAccount(regionEU, 100)
+	r.freezeAccount(regionUS, "us.freeze")
+	r.runFor(time.Second)
+	transaction := r.formatJointPayment(farID, "us.payer", 1)
+	for range 2 {
+		answer := r.executeOperation(regionUS, "%s", transaction).GetWrite()
+		require.Equal(t, "account_frozen", answer.Reason.String())
+		require.False(t, answer.CrossRegion)
+	}
 }
 
 func TestAbandonedReservationIsReleasedDuringAnotherShardsOutage(t *testing.T) {

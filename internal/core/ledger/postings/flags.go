@@ -32,6 +32,7 @@ const (
 	flagCrossRegion
 	flagTransaction
 	flagMatchAnyRegion
+	flagPreviousTimestamp
 	flagLimit
 )
 
@@ -46,7 +47,8 @@ func (p *Posting) getFlags() postingFlags {
 	return selectFlag(flagLocalOnly, p.LocalOnly) | selectFlag(flagRefusal, p.IsRefused()) | selectFlag(flagAccountID, len(p.AccountID) > 0) |
 		selectFlag(flagAnnotation, len(p.Annotation) > 0) | selectFlag(flagDerived, len(p.Derived) > 0) | selectFlag(flagRole, p.Role != 0) |
 		selectFlag(flagAuthor, len(p.Author) > 0) | selectFlag(flagOpensFrozen, p.OpensFrozen) | selectFlag(flagCrossRegion, p.CrossRegion) |
-		selectFlag(flagTransaction, len(p.Transaction) > 0) | selectFlag(flagMatchAnyRegion, p.MatchAnyRegion)
+		selectFlag(flagTransaction, len(p.Transaction) > 0) | selectFlag(flagMatchAnyRegion, p.MatchAnyRegion) |
+		selectFlag(flagPreviousTimestamp, p.PreviousTimestamp != 0)
 }
 
 // getAliasedFlag returns the one flag above the first byte that the short form can express for p.

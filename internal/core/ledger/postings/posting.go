@@ -99,6 +99,9 @@ type Posting struct {
 	Author []byte
 	// Transaction is set in the parts of a transaction, and in some of its credits; see AppendTransaction. Cluster version 6.
 	Transaction []byte
+	// PreviousTimestamp is set in a posting with IsOrdered that arrives in its origin during a reservation on its account. It is the highest
+	// timestamp of those before it since the account last had no reservation, or else 1. It is not part of the body. Cluster version 7.
+	PreviousTimestamp cut.Timestamp
 }
 
 // AppendTo appends the encoded posting to buffer.
@@ -146,6 +149,9 @@ func (p *Posting) AppendFields(buffer []byte, hasTimestamp bool) []byte {
 	if flags&flagTransaction != 0 {
 		buffer = codec.AppendBytes(buffer, p.Transaction)
 	}
+	if flags&flagPreviousTimestamp != 0 {
+		buffer = binary.AppendUvarint(buffer, p.PreviousTimestamp)
+	}
 	return buffer
 }
 
@@ -190,6 +196,9 @@ func (p *Posting) ReadFields(reader *codec.Reader, hasTimestamp bool) {
 	}
 	if flags&flagTransaction != 0 {
 		p.Transaction = reader.ReadBytes()
+	}
+	if flags&flagPreviousTimestamp != 0 {
+		p.PreviousTimestamp = reader.ReadUvarint(math.MaxUint64)
 	}
 	if p.Kind <= KindMarker || (p.Kind == KindOpening && len(p.Detail) < currencySize) {
 		reader.Fail()

@@ -100,6 +100,16 @@ func (p *Posting) IsDelivered() bool {
 // IsTransactionPart reports whether p is a payer's part of a transaction, or the refusal of one.
 func (p *Posting) IsTransactionPart() bool { return len(p.Transaction) > 0 && p.Kind == KindDebit }
 
+// IsOrdered reports whether the feed may list p, which must then follow the parts with lower timestamps on its account.
+func (p *Posting) IsOrdered() bool {
+	return !p.IsRefused() && p.Kind != KindCredit && p.Kind != KindGrant
+}
+
+// IsLatePart reports whether p is a part that has reached its account after a posting with IsOrdered and a higher timestamp.
+func (p *Posting) IsLatePart() bool {
+	return p.PreviousTimestamp > p.Timestamp && p.IsTransactionPart()
+}
+
 // hasSameLegs reports whether two transactions request the same legs, and have moved the same amounts if both are confirmed.
 func hasSameLegs(first, second []byte) bool {
 	if len(first) == 0 || len(second) == 0 {

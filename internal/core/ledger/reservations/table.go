@@ -8,6 +8,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -32,6 +33,8 @@ type paymentID struct {
 type accountState struct {
 	sum              money.Sum
 	reservationCount int
+	// latestTimestamp is the StoredReservation.LatestTimestamp, which only ListAll updates.
+	latestTimestamp cut.Timestamp
 	// removalCount is that of the Table after the account's last removal, or at the first of its present reservations.
 	removalCount uint64
 }
@@ -89,6 +92,7 @@ func (t *Table) Add(reservation *wire.StoredReservation) {
 	if state.sum, state.reservationCount = state.sum.AddAmount(reservation.Amount), state.reservationCount+1; !hasAny {
 		state.removalCount = t.removalCount
 	}
+	state.latestTimestamp = max(state.latestTimestamp, reservation.LatestTimestamp)
 	t.byID[newPaymentID(account, new(postings.NewName([]byte(reservation.PaymentName))))], t.accounts[account] = reservation, state
 }
 
@@ -105,7 +109,7 @@ func (t *Table) Remove(account postings.AccountKey, name *postings.Name) {
 	if state := t.accounts[account]; state.reservationCount == 1 {
 		delete(t.accounts, account)
 	} else {
-		t.accounts[account] = accountState{state.sum.AddAmount(-reservation.Amount), state.reservationCount - 1, t.removalCount}
+		t.accounts[account] = accountState{state.sum.AddAmount(-reservation.Amount), state.reservationCount - 1, state.latestTimestamp, t.removalCount}
 	}
 }
 
@@ -120,6 +124,9 @@ func (t *Table) HasRemovalSince(account postings.AccountKey, removalCount uint64
 
 // ListAll returns the reservations in the order of their accounts and names. The caller must not modify them.
 func (t *Table) ListAll() []*wire.StoredReservation {
+	for id, stored := range t.byID {
+		stored.LatestTimestamp = t.accounts[id.account].latestTimestamp
+	}
 	return slices.SortedFunc(maps.Values(t.byID), func(a, b *wire.StoredReservation) int {
 		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.PaymentName, b.PaymentName))
 	})

@@ -40,14 +40,14 @@ func (r *Reader) addDuplicates(scan *feedScan, arrival *feedArrival, record *pos
 	return err
 }
 
-// mayHaveDuplicates reports whether the arrival at index can have count duplicates. After a split, only one half lists them.
+// mayHaveDuplicates reports whether the arrival at index can have count duplicates and late parts. After a split, only one half lists them.
 func (r *Reader) mayHaveDuplicates(index, count uint64) (bool, error) {
-	if count > config.MaxRegions || index >= r.ledger.History.GetArrivalCount() {
+	if count > maxLateParts || index >= r.ledger.History.GetArrivalCount() {
 		return false, nil
 	}
 	var record postings.Record
 	err := r.ledger.History.ReadPostingAt(index, &record)
-	return record.MayHaveDuplicate(), err
+	return count <= config.MaxRegions && record.MayHaveDuplicate() || r.precedesLateParts(&record), err
 }
 
 // describeDuplicate returns a change without amounts, so that a consumer that ignores its kind still gets the right balances. Its time

@@ -41,12 +41,18 @@ type feedScan struct {
 	// isWhole means that hashes has all accounts. Only the whole feed uses the cache, which a partition would fill with changes that its reader never gets.
 	isWhole bool
 	hashes  ids.HashRange
+	// lookaheadSize is what the present step has read of the stream beyond its arrivals.
+	lookaheadSize int
 	// payment and buffer serve the encoding of one change after the other.
 	payment pb.Payment
 	buffer  []byte
 }
 
 func (s *feedScan) hasRoom() bool { return s.remainingCount > 0 && s.remainingBytes > 0 }
+
+func (s *feedScan) hasAccount(accountID []byte) bool {
+	return s.isWhole || s.hashes.Contains(xxhash.Sum64(accountID))
+}
 
 // encodePayment returns a part of a buffer that the page's payments share.
 func (s *feedScan) encodePayment(payment *pb.Payment) []byte {
@@ -79,7 +85,7 @@ func (s *feedScan) addArrival(arrival feedArrival) {
 
 // feedPosition is an index into a shard's arrival log, above a checksum of the arrival before it. The checksum
 // exposes a cursor from before the region was restored or rebuilt, which would otherwise skip or repeat payments.
-// Between the changes of one arrival, which only duplicates cause, the checksum is XORed with the number of those that precede the position.
+// Between the changes of one arrival, which only duplicates and late parts cause, the checksum is XORed with the number of those that precede the position.
 type feedPosition = uint64
 
 const (
@@ -200,10 +206,17 @@ func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (ha
 		}
 		scan.addArrival(arrival)
 	}
-	if scan.hasRoom() {
+	if scan.lookaheadSize = 0; scan.hasRoom() {
 		err = r.ledger.History.ScanArrivalBatches(index, stepEnd-index, func(batch []postings.Record) error { return r.addFeedBatch(scan, batch) })
 	}
-	if scan.hasRoom() && getFeedIndex(scan.position) < scan.endIndex {
+	switch {
+	case errors.Is(err, errStepFull):
+		return true, nil
+	case errors.Is(err, errPartPending):
+		// The leader has waited for a cut that covers such postings from before the request, so the remaining arrivals are later.
+		scan.endIndex = getFeedIndex(scan.position)
+		scan.endTimestamp = r.ledger.History.FindFinalTimestamp(scan.endIndex)
+	case scan.hasRoom() && getFeedIndex(scan.position) < scan.endIndex:
 		return true, err
 	}
 	r.sendFeedPage(operation, scan)
@@ -238,11 +251,20 @@ func (r *Reader) addFeedBatch(scan *feedScan, batch []postings.Record) error {
 	for index := range batch {
 		record, arrivalIndex := &batch[index], getFeedIndex(scan.position)
 		arrival := feedArrival{timestamp: record.GetFeedTimestamp(), nextPosition: newFeedPosition(arrivalIndex+1, record)}
-		if isListed[index] && (scan.isWhole || scan.hashes.Contains(xxhash.Sum64(accountIDs[index]))) {
-			arrival.payment = scan.encodePayment(r.describePaymentIn(&scan.payment, record))
+		if isListed[index] && scan.hasAccount(accountIDs[index]) {
+			if isMoved, err := r.isListedEarlier(record); err != nil {
+				return err
+			} else if !isMoved {
+				arrival.payment = scan.encodePayment(r.describePaymentIn(&scan.payment, record))
+			}
 		}
 		if record.MayHaveDuplicate() {
 			if err := r.addDuplicates(scan, &arrival, record); err != nil {
+				return err
+			}
+		}
+		if r.precedesLateParts(record) && !r.ledger.Accounts.IsForeignPosting(&record.Posting) && scan.hasAccount(r.ledger.Accounts.GetAccountID(record.Account)) {
+			if err := r.prependLateParts(scan, &arrival, record); err != nil {
 				return err
 			}
 		}
@@ -260,6 +282,10 @@ func (r *Reader) sendFeedPage(operation *call.Operation, scan *feedScan) {
 	page, index := scan.page, getFeedIndex(scan.position)
 	if page.Positions, page.FinalTimestamp = append(page.Positions, scan.position), scan.endTimestamp; index < scan.endIndex {
 		page.HasMore, page.FinalTimestamp = true, r.ledger.History.FindFinalTimestamp(index)
+	}
+	// The reader gets no change from before its start, however far it is behind.
+	if present := r.ledger.History.FindFinalTimestamp(r.ledger.History.GetArrivalCount()); scan.startTimestamp > 0 {
+		page.FinalTimestamp = max(page.FinalTimestamp, min(scan.startTimestamp-1, present))
 	}
 	r.reply(operation, &wire.Response{Feed: page})
 }

@@ -22,7 +22,7 @@ type feedArrival struct {
 	timestamp cut.Timestamp
 	// nextPosition is the position after the arrival.
 	nextPosition feedPosition
-	// duplicate is the next change of the same arrival, or nil. It has no nextPosition.
+	// duplicate is the next change of the same arrival, or nil: its late parts precede it, and its duplicates follow. Only the first needs nextPosition.
 	duplicate *feedArrival
 }
 

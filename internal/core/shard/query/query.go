@@ -31,6 +31,8 @@ type Reader struct {
 	summaries    listing.SummaryCache
 	feedCache    feedCache
 	balanceCache balanceCache
+	// lookaheads has the most recently used first.
+	lookaheads []*lookahead
 	// waitingReads wait for the archive.
 	waitingReads []*call.Operation
 	isClosed     bool
