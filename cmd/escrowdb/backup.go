@@ -32,6 +32,9 @@ func newBackupCommand() *cobra.Command {
 		if err := keys.encryptArchive(archive, s.Cluster, true, s.logger); err != nil {
 			return err
 		}
+		if err := copyLoadBalancers(keys.credentialsDirectory, archive.Directory); err != nil {
+			return err
+		}
 		verified := archive.CopySummaries()
 		if verifiesAll {
 			verified = nil

@@ -94,6 +94,15 @@ func (r *restoreCommand) copyArchiveKey() error {
 	return key.Save(directory)
 }
 
+// copyLoadBalancers adds the hosts that sourceDirectory lists to those of targetDirectory.
+func copyLoadBalancers(sourceDirectory, targetDirectory string) error {
+	hosts, err := credentials.ReadLoadBalancers(sourceDirectory)
+	if err != nil {
+		return err
+	}
+	return credentials.AddLoadBalancers(targetDirectory, hosts)
+}
+
 // writeNewCredentials completes the output directory, if the credentials are replaced. Otherwise it lists the tokens.
 func (r *restoreCommand) writeNewCredentials() error {
 	if !r.replacesCredentials() {
@@ -107,14 +116,21 @@ func (r *restoreCommand) writeNewCredentials() error {
 	if err := r.copyArchiveKey(); err != nil {
 		return err
 	}
-	loadBalancers, err := credentials.ReadLoadBalancers(r.keys.credentialsDirectory)
+	directory := credentials.GetDirectory(provision.GetConfigPath(r.OutputDirectory))
+	for _, source := range append([]string{r.keys.credentialsDirectory}, r.sourcePaths...) {
+		if err := copyLoadBalancers(source, directory); err != nil {
+			return err
+		}
+	}
+	loadBalancers, err := credentials.ReadLoadBalancers(directory)
 	if err != nil {
 		return err
 	}
-	adminToken, err := provision.ReplaceCredentials(r.OutputDirectory, r.Cluster, loadBalancers...)
+	adminToken, err := provision.ReplaceCredentials(r.OutputDirectory, r.Cluster)
 	if err != nil {
 		return err
 	}
+	r.Logger.Printf("The new certificates name the load balancers %q. `escrowdb certificate reissue --load-balancer` adds one.", loadBalancers)
 	r.Logger.Printf("Every old token and certificate is invalid, since it may have been revoked after the backup. "+
 		"%s has new credentials/ for the nodes, endpoints.json for operators, and application-endpoints.json for applications.",
 		r.OutputDirectory)

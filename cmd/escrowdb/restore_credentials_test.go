@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"errors"
 	"strings"
 	"testing"
@@ -96,4 +97,16 @@ func TestRestoreAppliesTheRevocationsOfSalvagedNodes(t *testing.T) {
 	require.False(t, acceptsInitialToken(t, restored, config.ScopeRead))
 	require.True(t, acceptsInitialToken(t, restored, config.ScopeAdmin))
 	require.Equal(t, next.RevokedCertificates, restored.RevokedCertificates)
+}
+
+func TestRestoredCertificatesNameTheLoadBalancersOfTheBackup(t *testing.T) {
+	t.Chdir(t.TempDir())
+	cluster := initializeCluster(t)
+	archive, err := backup.Open("archive", cluster, true)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(credentials.AddLoadBalancers("archive", []string{"ledger.example"}), archive.Close()))
+	restoreFromBackup(t, cluster, "--config archive/cluster.json --credentials cluster/credentials")
+	certificate, err := tls.LoadX509KeyPair("restored/credentials/nodes/us-1.pem", "restored/credentials/nodes/us-1.pem")
+	require.NoError(t, err)
+	require.NoError(t, certificate.Leaf.VerifyHostname("ledger.example"))
 }

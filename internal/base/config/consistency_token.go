@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -43,6 +44,10 @@ func (c *Cluster) ResolveToken(resolved []token.Position, sent token.Token, now 
 	var lostName string
 	for _, position := range sent.Positions {
 		count := len(c.ListCommittedRegions())
+		if c.precedesKeptRetirement(position) {
+			resolved = append(resolved, token.Position{Origin: c.GetTokenOrigin(int(position.Region)), Timestamp: position.Timestamp})
+			continue
+		}
 		if position.HistoryID < c.GetHistoryID() && (int(position.Region) >= count || len(c.Regions[position.Region].Restore.LostPeriods) == 0) {
 			// A restore of all regions has returned to a time before the addition of this one.
 			lostName, rejected.Positions = fmt.Sprint(position.Region), append(rejected.Positions, position)
@@ -96,6 +101,17 @@ func (c *Cluster) ResolveToken(resolved []token.Position, sent token.Token, now 
 	}
 	replacement = replacement.Merge(token.Token{Positions: resolved[:positionCount]})
 	return nil, &LostTokenError{RegionName: lostName, Rejected: rejected.String(), Replacement: replacement.String()}
+}
+
+// precedesKeptRetirement reports whether position is from an earlier history, in which its region had retired before the last restore of all
+// regions. That restore has kept all its writes, and has given it no lost period.
+func (c *Cluster) precedesKeptRetirement(position token.Position) bool {
+	if position.HistoryID >= c.GetHistoryID() || int(position.Region) >= len(c.Regions) || !c.IsRetired(int(position.Region)) {
+		return false
+	}
+	region := &c.Regions[position.Region]
+	return int(position.RestoreCount) == len(region.Restore.LostPeriods) && position.Timestamp <= region.Lifecycle.FinalTimestamp &&
+		region.Lifecycle.FinalTimestamp/uint64(time.Millisecond) < c.GetHistoryID()
 }
 
 func hasSummaries(periods []LostPeriod) bool {

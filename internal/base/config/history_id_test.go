@@ -2,6 +2,7 @@ package config_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,5 +116,58 @@ func TestTokenOfADiscardedHistoryIsLostWithManyRegions(t *testing.T) {
 		for _, text := range [][2]string{formatWriteTokens(atBackup, 0), formatWriteTokens(restored, 0), formatWriteTokens(restored, 120)} {
 			require.False(t, isTokenLost(t, restored, text), "%d regions", regionCount)
 		}
+	}
+}
+
+func TestTokenOfARegionThatRetiredBeforeTheBackupStaysValid(t *testing.T) {
+	initial := configtest.NewCluster(1, 3, 3, "us", "eu")
+	retired := initial.NewSuccessor()
+	require.NoError(t, retired.StartRetirement(1, 0))
+	retired.FinishRetirement(1, getTimestamp(-10))
+	restored := restoreRegions(retired, true, 0, 100)
+	restored.Regions[1] = retired.Regions[1]
+	for seconds, isLost := range map[int]bool{-20: false, 20: true} {
+		position := token.Position{Origin: initial.GetTokenOrigin(1), ShardCount: 1, Timestamp: getTimestamp(seconds)}
+		resolved, err := resolveToken(t, restored, position.String())
+		if require.Equal(t, isLost, err != nil, "%v", err); !isLost {
+			require.Equal(t, []token.Position{{Origin: restored.GetTokenOrigin(1), Timestamp: position.Timestamp}}, resolved)
+		}
+	}
+}
+
+// A gateway has no disk that the restore replaces, and so can start with the file of the discarded history.
+func TestMergeTakesOnlyRevocationsFromADiscardedHistory(t *testing.T) {
+	atBackup := configtest.NewCluster(1, 3, 3, "us", "eu")
+	atBackup.AddToken("revoked", config.ScopeRead)
+	restored := restoreRegions(atBackup.Clone(), true, 0, 100)
+	for region := range restored.Regions {
+		restored.Regions[region].Restore.AuthoritySHA256 = strings.Repeat("a", 64)
+	}
+	restored = restored.Clone()
+	for name, change := range map[string]func(next *config.Cluster){
+		"retirement": func(next *config.Cluster) {
+			require.NoError(t, next.StartRetirement(1, 0))
+			next.FinishRetirement(1, getTimestamp(10))
+		},
+		"addition": func(next *config.Cluster) {
+			_, err := next.AppendRegion(configtest.NewCluster(1, 3, 3, "us", "eu", "sa").Regions[2], "")
+			require.NoError(t, err)
+		},
+		"split": func(next *config.Cluster) { next.CommitSplit(2) },
+		"token": func(next *config.Cluster) { next.AddToken("later", config.ScopeAdmin) },
+	} {
+		discarded := atBackup.Clone().NewSuccessor()
+		discarded.Tokens = nil
+		change(discarded)
+		discarded = discarded.Clone()
+		merged := restored.Merge(discarded)
+		require.Equal(t, restored.Regions, merged.Regions, name)
+		require.Equal(t, restored.ShardCount, merged.ShardCount, name)
+		require.Empty(t, merged.Tokens, name)
+		require.Equal(t, string(merged.Encode()), string(discarded.Merge(restored).Encode()), name)
+		require.Same(t, merged, merged.Merge(discarded), name)
+		atGateway, err := discarded.MergeAtNode(restored, 0)
+		require.NoError(t, err, name)
+		require.Equal(t, restored.Regions, atGateway.Regions, name)
 	}
 }

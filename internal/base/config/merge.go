@@ -14,6 +14,8 @@ func (c *Cluster) ComputeDigest() uint64 { return xxhash.Sum64(encodeJSON(c.Clon
 // returns c or other itself if that has both, and modifies neither. It is commutative, associative and idempotent, so
 // nodes that exchange configurations in any order converge:
 //
+//   - A configuration from before a restore of all regions contributes only MergeStoredCredentials, since that restore may have
+//     returned to a time before its other changes.
 //   - A region's membership is that with the later restore, and then the higher Region.Version. The region's
 //     coordinator commits one membership per version, so the later one descends from the earlier.
 //   - A restored region is open if either side has opened it after that restore.
@@ -28,6 +30,11 @@ func (c *Cluster) Merge(other *Cluster) *Cluster {
 
 // mergeRegions is Merge, except that it keeps c's membership of the regions for which isAccepted is false.
 func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool) *Cluster {
+	if historyID, sourceID := c.GetHistoryID(), source.GetHistoryID(); historyID > sourceID {
+		return c.selectEqual(source, c.MergeStoredCredentials(source))
+	} else if historyID < sourceID {
+		return c.selectEqual(source, source.MergeStoredCredentials(c))
+	}
 	merged, other := c.MergeCredentials(source), source.Clone()
 	if other.RightsPolicyStamp.isAfter(merged.RightsPolicyStamp) {
 		merged.RightsPolicy, merged.FailoverRegions, merged.RightsPolicyStamp = other.RightsPolicy, other.FailoverRegions, other.RightsPolicyStamp
@@ -45,6 +52,11 @@ func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool
 		kept.Lifecycle = kept.Lifecycle.Merge(discarded.Lifecycle)
 	}
 	merged.removeUnusedArchiveURLs()
+	return c.selectEqual(source, merged)
+}
+
+// selectEqual completes merged, and returns c or source instead if that is equal to it.
+func (c *Cluster) selectEqual(source, merged *Cluster) *Cluster {
 	switch merged.recordEdits(); merged.ComputeDigest() {
 	case c.ComputeDigest():
 		return c

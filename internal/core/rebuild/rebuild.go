@@ -153,6 +153,9 @@ func (r *Rebuilder) replayOwnPosting(encoded []byte) error {
 	if isPosting, err := l.History.CopyOwnRecord(encoded, &record); err != nil || !isPosting {
 		return err
 	}
+	if err := r.checkDecider(&record.Posting); err != nil {
+		return err
+	}
 	l.RaiseClock(record.Timestamp)
 	payload, _ := stream.SplitRecord(encoded)
 	if err := l.ApplyRecord(&record); err != nil {

@@ -12,6 +12,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
@@ -21,8 +22,10 @@ const (
 	stallTimeout = 3 * time.Second
 	// unavailableTimeout is how long a fetch is repeated without progress.
 	unavailableTimeout = 30 * time.Second
-	// windowCallCount makes a fetch read 4 MiB per round trip.
+	// windowCallCount makes a fetch read up to 4 MiB per round trip.
 	windowCallCount = 32
+	// maxWindowTimeout lets several fetches share a link of 1 Mbit/s.
+	maxWindowTimeout = 4 * callTimeout
 )
 
 // streamFetch copies one stream from a region, up to its end at the start of the fetch.
@@ -30,6 +33,9 @@ type streamFetch struct {
 	copy backup.StreamCopy
 	// chunkSize is that of the longest response.
 	chunkSize uint64
+	// callCount is the size of the next window, and timeout its limit. Both follow the duration of the previous one.
+	callCount int
+	timeout   time.Duration
 	// minimumVersion is the configuration that the shard's leader must run.
 	minimumVersion uint64
 	// rejectsLaterRestore makes minimumVersion the maximum too.
@@ -42,10 +48,11 @@ type streamFetch struct {
 
 // readWindow returns the response at offset, with the data of the concurrent calls that continue it.
 func (f *streamFetch) readWindow(ctx context.Context, node pb.LedgerClient, offset uint64) (*pb.ReadStreamResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	var following [windowCallCount - 1]*pb.ReadStreamResponse
+	following := make([]*pb.ReadStreamResponse, f.callCount-1)
 	for index := range following {
 		if start := offset + uint64(index+1)*f.chunkSize; f.chunkSize > 0 && start < f.endOffset {
 			// The next window repeats a call that fails.
@@ -53,7 +60,8 @@ func (f *streamFetch) readWindow(ctx context.Context, node pb.LedgerClient, offs
 		}
 	}
 	response, err := node.ReadStream(ctx, f.copy.NewRequest(offset))
-	if calls.Wait(); err != nil {
+	calls.Wait()
+	if f.adjustWindow(time.Since(startTime)); err != nil {
 		return nil, err
 	}
 	firstSize := uint64(len(response.GetData()))
@@ -64,6 +72,15 @@ func (f *streamFetch) readWindow(ctx context.Context, node pb.LedgerClient, offs
 	}
 	f.chunkSize = max(f.chunkSize, firstSize)
 	return response, nil
+}
+
+// adjustWindow aims at half of callTimeout. The calls of a window share the link, so a timeout discards the data of all.
+func (f *streamFetch) adjustWindow(duration time.Duration) {
+	if duration >= f.timeout && f.callCount == 1 {
+		f.timeout = min(2*f.timeout, maxWindowTimeout)
+	}
+	fittingCount := int(math.Round(float64(f.callCount) * float64(callTimeout/2) / float64(max(duration, time.Millisecond))))
+	f.callCount = max(1, min(fittingCount, 2*f.callCount, windowCallCount))
 }
 
 func (f *streamFetch) readChunk(ctx context.Context, node pb.LedgerClient, offset uint64) ([]byte, error) {
@@ -96,7 +113,10 @@ func (o *Operator) listStreamNodes(region, shard int) (names []string) {
 }
 
 func (o *Operator) newStreamFetch(from backup.StreamCopy, rejectsLaterRestore bool) *streamFetch {
-	return &streamFetch{copy: from, endOffset: math.MaxUint64, minimumVersion: o.Cluster.Regions[from.Origin].Restore.Version, rejectsLaterRestore: rejectsLaterRestore}
+	return &streamFetch{
+		copy: from, callCount: 1, timeout: callTimeout, endOffset: math.MaxUint64,
+		minimumVersion: o.Cluster.Regions[from.Origin].Restore.Version, rejectsLaterRestore: rejectsLaterRestore,
+	}
 }
 
 // extendStream extends a stream of archive, and returns the end of the region's copy. The archive stays shorter if that lacks a part of the history.
@@ -166,7 +186,7 @@ func (o *Operator) checkRestoredStreams(ctx context.Context, archive *backup.Arc
 }
 
 // Backup extends archive until it contains a cut with every write that the region confirmed before the call. It calls storeConfiguration
-// before the manifest names a new restore, which a restore from archive needs in its configuration.
+// before the manifest names a new restore, which a restore from archive needs in its configuration, and again before it names the new cut.
 func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region int, storeConfiguration func() error) error {
 	if err := archive.CheckCutWithoutChecksum(); err != nil {
 		return err
@@ -178,6 +198,39 @@ func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region i
 		return err
 	}
 	archive.RecordRestores(o.Cluster)
+	// The stored configuration must have the lifecycles of the cut, which say who has decided each ID.
+	for {
+		marker, err := o.copyStreams(ctx, archive, region)
+		stored := o.Cluster
+		if err == nil {
+			err = o.fetchConfigurations(ctx)
+		}
+		if err == nil {
+			err = checkSameStreams(stored, o.Cluster)
+		}
+		if err == nil {
+			err = storeConfiguration()
+		}
+		if err != nil {
+			return errors.Join(err, archive.Save())
+		}
+		if o.Cluster.GetLifecycles() == stored.GetLifecycles() {
+			archive.AdvanceCut(marker)
+			return archive.Save()
+		}
+	}
+}
+
+// checkSameStreams returns an error unless a backup that has started with the configuration initial can continue with current.
+func checkSameStreams(initial, current *config.Cluster) error {
+	if len(current.Regions) != len(initial.Regions) || current.ShardCount != initial.ShardCount || !slices.Equal(current.GetRestoreLineage(), initial.GetRestoreLineage()) {
+		return errors.New("a region was added or restored, or the shards were split, during the backup; repeat it")
+	}
+	return nil
+}
+
+// copyStreams extends archive until it has the returned cut, which covers every write that the region confirmed before the call.
+func (o *Operator) copyStreams(ctx context.Context, archive *backup.Archive, region int) (cut.Cut, error) {
 	var required uint64
 	for pass := 0; ; pass++ {
 		// A shard's own stream comes first, so that the others contain what its markers refer to.
@@ -198,12 +251,8 @@ func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region i
 			}
 			return err
 		})
-		if err != nil {
-			return errors.Join(err, archive.Save())
-		}
-		if marker := archive.GetOldestMarker(region); marker.Vector[region] >= required {
-			archive.AdvanceCut(marker)
-			return archive.Save()
+		if marker := archive.GetOldestMarker(region); err != nil || marker.Vector[region] >= required {
+			return marker, err
 		}
 	}
 }

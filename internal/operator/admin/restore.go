@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
 
@@ -135,7 +136,9 @@ func (r *Restore) runBuilder(ctx context.Context, builder backup.Builder, stopTi
 	planner.Builder, planner.Regions, planner.DownRegions, planner.PeerRegions = builder, r.Regions, r.DownRegions, r.listPeers()
 	if r.ReadObject != nil {
 		count, err := planner.LoadRestorePoints(r.Cluster.ShardCount)
-		if err != nil {
+		if errors.Is(err, history.ErrRegionAdded) {
+			return nil, fmt.Errorf("%w; pass a cluster.json from after that addition as --config", err)
+		} else if err != nil {
 			return nil, fmt.Errorf("%w; the restoring machines need the store of every restored region. Only if that store is lost, %s", err, r.formatLostStoreAdvice())
 		}
 		r.Logger.Printf("%d of %d shards start from a restore point", count, len(r.Regions)*r.Cluster.ShardCount)

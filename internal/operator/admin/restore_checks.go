@@ -14,6 +14,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/link"
+	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
 
@@ -29,6 +30,9 @@ func (r *Restore) CheckPreconditions(ctx context.Context) error {
 func checkSources(sources []*backup.Archive, cluster *config.Cluster, regions []int) error {
 	hasSurvivor := slices.ContainsFunc(cluster.ListMemberRegions(), func(region int) bool { return !slices.Contains(regions, region) })
 	for _, source := range sources {
+		if err := checkLifecycles(source, cluster); err != nil && !hasSurvivor {
+			return err
+		}
 		// A restore of all regions may return to a backup from before the fence.
 		if stored, err := config.Load(source.GetConfigPath()); err == nil && (source.Cut == nil || hasSurvivor) {
 			for _, region := range regions {
@@ -44,6 +48,19 @@ func checkSources(sources []*backup.Archive, cluster *config.Cluster, regions []
 		}
 		if err := source.Verify(); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkLifecycles returns an error if the configuration of source has a finished retirement that cluster lacks. A restore point can hide the
+// inherited IDs that would show that.
+func checkLifecycles(source *backup.Archive, cluster *config.Cluster) error {
+	stored, err := config.Load(source.GetConfigPath())
+	for region := 0; err == nil && stored.GetHistoryID() == cluster.GetHistoryID() && region < min(len(stored.Regions), len(cluster.Regions)); region++ {
+		known, later := cluster.Regions[region].Lifecycle, stored.Regions[region].Lifecycle
+		if stored.IsRetired(region) && !cluster.IsRetired(region) && known.Merge(later) == later {
+			return fmt.Errorf("%s has region %s as retired: %w", source.GetConfigPath(), cluster.Regions[region].Name, rebuild.ErrRetirementUnknown)
 		}
 	}
 	return nil

@@ -57,6 +57,8 @@ type Gatherer struct {
 	shards []shardGathering
 	// lineages is indexed by origin. Without it, all sources belong to the present history.
 	lineages []lineage
+	// uncommittedRegions has the region whose addition is pending or aborted, if there is one.
+	uncommittedRegions []int
 }
 
 // GatheredShard is the result of a pass over the streams of one shard.
@@ -121,6 +123,9 @@ type shardGathering struct {
 
 // loadLineages must precede the first pass. cluster must not record the restore yet.
 func (g *Gatherer) loadLineages(cluster *config.Cluster) error {
+	if region, found := cluster.FindUncommittedRegion(); found {
+		g.uncommittedRegions = []int{region}
+	}
 	for origin := 0; origin < len(cluster.Regions); origin++ {
 		restores, err := newLineage(cluster, origin, g.Sources, len(g.PeerRegions) > 0)
 		if err != nil {
@@ -161,7 +166,7 @@ func (g *Gatherer) GatherStreams() ([]GatheredShard, error) {
 		gathered := &g.shards[shard]
 		if gathered.GatheredShard, gathered.uncommitted = (GatheredShard{Shard: shard, IsTrimmed: g.isTrimming()}), map[int]uncommittedTail{}; g.isTrimming() {
 			copy(g.Archive.Shards[shard].Streams, gathered.fetched)
-			err = g.Archive.trimFrom(g.Sources[0], shard)
+			err = g.Archive.trimFrom(g.Sources[0], shard, g.uncommittedRegions)
 		} else {
 			gathered.RestorePointTimestamps, err = g.Archive.listRestorePointTimestamps(shard), g.gatherShard(shard)
 		}

@@ -145,8 +145,8 @@ func limitSource(source Source, isKept func(offset uint64, payload []byte) bool)
 }
 
 // trimFrom fills a shard, which has at most restore points, with exactly the state at the cut of backup. It changes offsets, so it is only for a
-// cluster in which every region is restored.
-func (a *Archive) trimFrom(backup *Archive, shard int) error {
+// cluster in which every region is restored. The streams of uncommittedRegions stay empty, since the next added region starts its own there.
+func (a *Archive) trimFrom(backup *Archive, shard int, uncommittedRegions []int) error {
 	last := *backup.Cut
 	for _, manifest := range backup.Shards {
 		for _, summary := range manifest.Streams {
@@ -154,6 +154,9 @@ func (a *Archive) trimFrom(backup *Archive, shard int) error {
 		}
 	}
 	for origin, prefix := range a.Shards[shard].Streams {
+		if slices.Contains(uncommittedRegions, origin) {
+			continue
+		}
 		trimmer := rebuild.StreamTrimmer{
 			Origin: origin, RegionCount: len(a.Shards[shard].Streams), InitialRegionCount: a.initialRegionCount, Cut: last, End: prefix.End,
 		}

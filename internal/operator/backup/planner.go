@@ -150,7 +150,7 @@ const maxMarkerAge = 3 * time.Second
 // NewFence returns the successor of cluster that records the restore from the gathered streams, and passes it to the builder.
 func (p *Planner) NewFence(cluster *config.Cluster, stopTime time.Time) (*config.Cluster, error) {
 	next := cluster.NewSuccessor()
-	if err := p.resolveRetirements(next); err != nil {
+	if err := cmp.Or(p.checkAddition(next), p.resolveRetirements(next)); err != nil {
 		return nil, err
 	}
 	next.AbortAddition() // A joining region may have lost records, and is no peer.
@@ -222,6 +222,9 @@ func (p *Planner) getLostPeriod(region int, stopTime time.Time) config.LostPerio
 		}
 	}
 	period.UnchangedUntil = period.After
+	if period.After == 0 {
+		period.UnchangedUntil = p.getWriteFloor(region)
+	}
 	for _, shard := range p.shards {
 		for _, start := range shard.ReplacementStarts {
 			period.UnchangedUntil = min(period.UnchangedUntil, start.After)
@@ -234,6 +237,20 @@ func (p *Planner) getLostPeriod(region int, stopTime time.Time) config.LostPerio
 		}
 	}
 	return period
+}
+
+// getWriteFloor returns the timestamp up to which every write of region survives. One that was added after the sources had no write before their end.
+func (p *Planner) getWriteFloor(region int) cut.Timestamp {
+	floor := p.getFloor(region).Vector
+	if floor[region] > 0 || !p.shards[0].IsTrimmed {
+		return floor[region]
+	}
+	for _, fenced := range p.Regions {
+		if floor[fenced] > 0 {
+			floor[region] = min(cmp.Or(floor[region], floor[fenced]), floor[fenced])
+		}
+	}
+	return floor[region]
 }
 
 // checkDownRegions returns an error if the surviving records of a down region depend on lost ones. The peers would apply them once
@@ -356,7 +373,7 @@ func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Ti
 	}
 	// A nil slice would be encoded as null.
 	report := &RegionReport{
-		Region: settings.Name, CompleteUntil: convertTimestamp(plan.Floor.Vector[region]), HistoryUntil: convertTimestamp(plan.Floor.Vector[region]),
+		Region: settings.Name, CompleteUntil: convertTimestamp(p.getWriteFloor(region)), HistoryUntil: convertTimestamp(p.getWriteFloor(region)),
 		EarlierLostPeriods: []LostPeriod{}, Repairs: []rebuild.Repair{}, SummarizedPeriods: []SummarizedPeriod{},
 		FailedChecks: failures,
 	}

@@ -65,9 +65,8 @@ func (r ObjectReader) NewCache(region int) *archive.Cache {
 	return archive.NewBlockingCache(&blockingStore{read: r, region: region, repaired: map[string][]byte{}})
 }
 
-// findRestorePoint returns the newest intact restore point of a shard that satisfies isUsable, or nil.
-func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard int, isUsable func(point *restorepoint.Point) bool,
-) (*restorepoint.Point, error) {
+// findRestorePoint returns the newest intact restore point of a shard that source covers, or nil. Without a source, any is usable.
+func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard int, source *Archive) (*restorepoint.Point, error) {
 	// The loss of a region may have interrupted an upload.
 	dropIncomplete := func(err error) error {
 		if err == nil || errors.Is(err, storage.ErrCorrupt) || errors.Is(err, os.ErrNotExist) {
@@ -80,10 +79,14 @@ func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard in
 	var points []*restorepoint.Point
 	for position := range restorepoint.PositionCount {
 		point, err := restorepoint.Open(options, position, &cluster.Regions[region].Restore)
-		if err == nil && point != nil && isUsable(point) {
+		switch isLater := errors.Is(err, history.ErrRegionAdded); {
+		case isLater && source != nil: // It follows the backup, whose configuration lacks that region.
+		case isLater:
+			return nil, fmt.Errorf("a restore point of shard %d of %s has more regions than the configuration: %w", shard, cluster.Regions[region].Name, err)
+		case err == nil && point != nil && (source == nil || source.coversRestorePoint(shard, point)):
 			points = append(points, point)
-		} else if err := dropIncomplete(err); err != nil {
-			return nil, err
+		case dropIncomplete(err) != nil:
+			return nil, dropIncomplete(err)
 		}
 	}
 	slices.SortFunc(points, func(a, b *restorepoint.Point) int {
@@ -113,11 +116,12 @@ func (g *Gatherer) StartAtRestorePoints(cluster *config.Cluster, regions []int, 
 	a.restorePoints = make([][]*restorepoint.Point, len(a.Shards))
 	err = a.forEachShard(func(shard int) (err error) {
 		a.restorePoints[shard] = make([]*restorepoint.Point, len(cluster.Regions))
-		isUsable := func(point *restorepoint.Point) bool {
-			return !g.isTrimming() || g.Sources[0].coversRestorePoint(shard, point)
+		var trimmed *Archive
+		if g.isTrimming() {
+			trimmed = g.Sources[0]
 		}
 		for _, region := range regions {
-			a.restorePoints[shard][region], err = read.findRestorePoint(cluster, region, shard, isUsable)
+			a.restorePoints[shard][region], err = read.findRestorePoint(cluster, region, shard, trimmed)
 			// A return to a backup's snapshot keeps no record that only a restore point has.
 			if err != nil && (!g.isTrimming() || !errors.Is(err, ErrUnknownStore)) {
 				return err

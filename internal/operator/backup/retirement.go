@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
 )
 
 // resolveRetirements modifies the configuration of a fence, before it records the restore.
@@ -28,6 +29,18 @@ func (p *Planner) resolveRetirements(fence *config.Cluster) error {
 			return fmt.Errorf("region %s was retired at %v, but the sources have its history only until %v; add a later backup or one of its disks, or "+
 				"restore it too and then repeat `escrowdb cluster retire-region`", region.Name, convertTimestamp(lifecycle.FinalTimestamp), convertTimestamp(p.getCompleteTimestamp(index)))
 		}
+	}
+	return nil
+}
+
+// checkAddition returns an error if the gathered streams count a region whose addition cluster does not have as committed. A restore
+// would abort that addition, and strand the region's shares.
+func (p *Planner) checkAddition(cluster *config.Cluster) error {
+	region, found := cluster.FindUncommittedRegion()
+	isCounted := func(summary history.StreamSummary) bool { return summary.Marker.Vector[region] > 0 }
+	if found && slices.ContainsFunc(p.Gathered.Shards, func(shard ShardManifest) bool { return slices.ContainsFunc(shard.Streams, isCounted) }) {
+		return fmt.Errorf("the sources have region %s as a member, but its state in the configuration is %q; pass a cluster.json from after its addition as --config, "+
+			"and name that region too", cluster.Regions[region].Name, cluster.Regions[region].Lifecycle.State)
 	}
 	return nil
 }

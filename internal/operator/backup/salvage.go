@@ -43,7 +43,7 @@ func (a *Archive) Salvage(disk storage.FS, cluster *config.Cluster, nodeName str
 		a.recordDiskRestores(cluster, shard)
 		var point *restorepoint.Point
 		if read != nil && !copiesAll && shard.MayLackHistory() {
-			point, err = read.findRestorePoint(cluster, shard.Region, shard.Shard, func(*restorepoint.Point) bool { return true })
+			point, err = read.findRestorePoint(cluster, shard.Region, shard.Shard, nil)
 		}
 		for origin, region := range cluster.Regions {
 			var start uint64

@@ -60,8 +60,8 @@ func ValidateNew(cluster *config.Cluster) error {
 
 // ReplaceCredentials is Write for a cluster of which every region has just been restored. It adds new tokens to cluster,
 // and makes it require the new certificate authority.
-func ReplaceCredentials(directory string, cluster *config.Cluster, loadBalancers ...string) (adminToken string, err error) {
-	if err := writeFiles(directory, cluster, loadBalancers); err != nil {
+func ReplaceCredentials(directory string, cluster *config.Cluster) (adminToken string, err error) {
+	if err := writeFiles(directory, cluster, nil); err != nil {
 		return "", err
 	}
 	authorityPEM, err := credentials.ReadCACertificate(credentials.GetDirectory(GetConfigPath(directory)))

@@ -249,3 +249,26 @@ func TestRegionIsAddedToAHistoryFromTheFirstRelease(t *testing.T) {
 	require.NoError(t, result.Err)
 	require.Equal(t, []uint64{1, 1}, []uint64{result.Counters["sim_upgrades"], result.Counters["sim_additions"]})
 }
+
+// The restore points that follow the start of an addition have one more region than the configuration in the backup.
+func TestBackupFromBeforeAnAbortedAdditionIgnoresLaterRestorePoints(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	runRestoreSeedsWith(t, Options{AddsRegion: true}, 16<<10, func(r restoreRun) {
+		archive, atBackup, o := r.takeBackup(), r.cluster, r.operator.addition
+		loadPoints := func(sources ...*backup.Archive) error {
+			gathered, remove := openArchive(atBackup)
+			defer remove()
+			_, err := (&backup.Gatherer{Archive: gathered, Sources: sources}).StartAtRestorePoints(atBackup, []int{0, 1}, r.getObjectReader())
+			return err
+		}
+		o.stopState = config.RegionJoining
+		o.startAddition()
+		o.waitForState(config.RegionJoining)
+		for deadline := r.now + time.Minute; loadPoints() == nil; r.runFor(time.Second) {
+			require.Less(r.t, r.now, deadline, "no restore point has the added region")
+		}
+		require.ErrorContains(r.t, loadPoints(), "more regions than the configuration")
+		require.NoError(r.t, loadPoints(archive))
+	}, func(s *scenario) bool { return len(s.topology.Regions) == 3 })
+}
