@@ -33,10 +33,9 @@ None of the rejected ones was built.
 ## Restore
 
 Forwarding at once in a restored region is wrong: another region's closure can survive, and a lost debit that the region had confirmed without it needs the share. Forwarding only after the opening is wrong too: a
-lost debit of the successor needs that money during the replay. So a closed region forwards only on request. `replay` asks once its writes make no further progress, for all accounts without an unfunded write of their own,
-and repeats that along chains. It also forwards an account just before a later freeze or closure. Where the region may not have applied that, it forwards [what the lost debits had spent](bugs/replay-forwards-to-later-successor.md).
+lost debit of the successor needs that money during the replay. So a closed region forwards nothing, and `replay` [plans and makes the transfers](replay-forwarding.md) once, after all writes.
 
-An advance for the successor, which the forwarding would repay after the opening, was the alternative. The record does not have the closures that survived in other regions, so the command cannot bound it.
+The first design forwarded whole shares on request, between the writes. It rejected advances for the successor, since the record does not have the closures that survived in other regions. The command now reads those from the ledger.
 
 ## Which regions have applied it
 

@@ -13,7 +13,8 @@
 | The lookup of a summarized adjustment had a `held_change` of 0. | Fixed: it omits that, as it does an unknown `expire_time`. |
 | The lookup of a lost void of an expired hold shows the remainder as `released`. | Open. No record has the expiry, so the replayed void precedes it. The hold's own totals are right. |
 | The retry of a hold that the `replay` of d572b19 has reopened has the timestamp of the reopening. | Fixed at cluster version 5 for new replays, whose parts are marked as restatements. Fixed for the earlier ones too; see below. |
-| A lost forwarding transfer that no debit has spent follows a later freeze or closure. One from before an account's last four closures is not repeated. | [Inherent, and a limit](replay-forwards-to-later-successor.md). |
+| A lost forwarding transfer from before an account's last four closures is not repeated. One that no debit has spent follows a later freeze or closure of its own region, if the record lacks the earlier closure. | [Fixed](replay-forwards-between-writes.md): the replay reads the closures from the history. |
+| A lost forwarding transfer that no debit has spent follows another region's concurrent freeze or closure. | Inherent. `TestReplayOfAnUnspentCreditAfterAConcurrentFreeze` runs two histories with the same writes and answers, of which only one has forwarded. |
 | A replay that a second restore has summarized is `ambiguous`. | Fixed, unless the digest cannot prove it; see below. |
 
 **The reopened hold.** The reopening is a further completion, and a lookup by name returns the newest part. Giving that the first part's timestamp passed the ledger's and the replay's tests, but committed entries

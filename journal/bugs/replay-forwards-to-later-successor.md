@@ -1,5 +1,7 @@
 # A replay repeats a lost forwarding transfer under a later closure or freeze
 
+This describes the first design. [A plan after all writes](../replay-forwarding.md) has replaced it, with its random test.
+
 - **Found by** the model that wrote [closures](../closures.md), as a limit.
 - **Cause.** No client has a record of a forwarding transfer, so the replay makes a new one, under the state that the account has by then.
 - **Fixed** for a freeze or closure of the lost region itself, which the record places among its other writes: the replay forwards the account just before it.

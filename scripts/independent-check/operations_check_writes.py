@@ -147,6 +147,27 @@ def check_recovery_commands(history: OperationHistory) -> None:
                     and call["status"] == int("unanswered" in counts or "inferred_forwardings" in call["response"]), counts,
                     [problem for problem in call["response"].get("problems", []) if problem["outcome"] != "unanswered"], call["error"])
             require("replay_applies_once", ("applied" in counts) == (label == "replay"), label, counts)
+            for inferred in call["response"].get("inferred_forwardings", []):
+                check_inferred_forwarding(history, inferred)
+    lists = [call["response"].get("inferred_forwardings", []) for label in ("replay", "second_replay") for call in history.calls_by_label[label]]
+    require("replay_infers_once", all(listed == lists[0] for listed in lists), lists)
+
+
+def check_inferred_forwarding(history: OperationHistory, inferred: Json) -> None:
+    """A replay may pass only a freeze or closure that has raced the lost transfer, and only for an account whose debits needed the money."""
+    account, restore = inferred["account_id"], history.restores[0]
+    closures = history.closures.get(account, [])
+    restrictions = [write for write in history.confirmed if write["account"] == account and write["kind"] in ("closures", "freezes")]
+    forwarded_amount = sum(int(change["amount"]) for change in filter(is_forwarding, history.feed)
+                           if change["account_id"] == account and change["payees"][0]["to"] == inferred["successor"] and change.get("replay_token_name"))
+    reachable_ids = [inferred["successor"]]
+    for reachable_id in reachable_ids:
+        reachable_ids += {closure["body"]["successor"] for closure in history.closures.get(reachable_id, [])} - set(reachable_ids)
+    debited_ids = {debited_id for debited_id in reachable_ids for write, amount in history.postings[debited_id]
+                   if amount < 0 and "~" not in write["id"] and write["start"] < restore.start}
+    require("inferred_forwarding_is_needed", any(closure["body"]["successor"] == inferred["successor"] for closure in closures) and len(restrictions) > 1
+            and 0 < int(inferred["amount"]) <= forwarded_amount and inferred["deficit_account_id"] in debited_ids, inferred, forwarded_amount, debited_ids)
+    feature_counts["inferred forwarding transfers"] += 1
 
 
 def check_closures(history: OperationHistory) -> None:

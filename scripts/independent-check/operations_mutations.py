@@ -123,6 +123,10 @@ class MutationFinder:
             Mutation("open_needs_replay", history.calls_by_label["early_open"], "status", 0),
             Mutation("replay_is_complete", history.calls_by_label["replay"], "response.counts", lambda counts: counts | {"unfunded": 1}),
             Mutation("replay_applies_once", history.calls_by_label["second_replay"], "response.counts", lambda counts: counts | {"applied": 1}),
+            *(Mutation("replay_infers_once inferred_forwarding_is_needed", history.calls_by_label["replay"], "response", lambda response, closure=closure: response | {
+                "inferred_forwardings": [{"account_id": closure["account"], "successor": closure["body"]["successor"], "amount": str(2**62),
+                                          "deficit_account_id": closure["body"]["successor"]}]})
+              for closure, *_ in list(history.closures.values())[:1]),
         ]
 
     def list_closure_and_repeat_mutations(self) -> list[Mutation]:

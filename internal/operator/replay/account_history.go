@@ -37,7 +37,7 @@ type accountCredit struct {
 	amount    int64
 }
 
-// replayedTransfer is a forwarding transfer that a replay has made since the last restore.
+// replayedTransfer is a forwarding transfer that a replay has made since the region was last open.
 type replayedTransfer struct {
 	payerID, payeeID string
 	region           int
@@ -233,10 +233,11 @@ func (h *historyReader) addPages(snapshot *closureSnapshot, history *lostHistory
 	credits := slices.Clone(page.Credits)
 	for _, event := range page.Forwardings {
 		_, name := ids.Split(event.Id)
-		switch number, _ := ids.ParseForwardingName(name); {
-		case number > history.getRestoreTimestamp() && event.Amount > 0:
+		number, _ := ids.ParseForwardingName(name)
+		switch isReplayed := history.isReplayedTransfer(number, event.Timestamp); {
+		case isReplayed && event.Amount > 0:
 			snapshot.transfers = append(snapshot.transfers, replayedTransfer{event.OtherAccountId, accountID, history.region, number, event.Amount})
-		case number > history.getRestoreTimestamp():
+		case isReplayed:
 			snapshot.transfers = append(snapshot.transfers, replayedTransfer{accountID, event.OtherAccountId, history.region, number, -event.Amount})
 		case event.Amount > 0:
 			credits = append(credits, event)

@@ -17,17 +17,18 @@ func (p Problem) isUnfunded() bool { return p.Outcome == pb.ReplayOutcome_unfund
 // forwardShares makes the missing transfers of the closed accounts, and sets r.inferredForwardings. The plan also covers the holds that
 // problems could not reserve again, which get no advance. It returns a problem for each transfer that has failed.
 func (r *replayer) forwardShares(problems []Problem) (hasForwarded bool, failures []Problem, _ error) {
-	reservations := map[string][]accountCredit{}
+	reservations := map[string]int64{}
 	for _, problem := range problems {
-		if amount := problem.message.GetHoldRemaining(); problem.isUnfunded() && amount > 0 {
-			reservations[problem.Account] = append(reservations[problem.Account], accountCredit{region: problem.region, amount: -amount})
+		if problem.isUnfunded() {
+			reservations[problem.Account] = addAmounts(reservations[problem.Account], problem.message.GetHoldRemaining())
 		}
 	}
 	snapshot, err := r.fetchClosureSnapshot(nil)
 	if err != nil {
 		return false, nil, err
 	}
-	plan := planForwarding(snapshot, reservations)
+	plan := planForwarding(snapshot, nil)
+	plan.coverDebits(reservations)
 	r.inferredForwardings = plan.listInferredForwardings()
 	writes, err := r.createForwardingWrites(snapshot, plan.listMissingTransfers())
 	if err != nil {

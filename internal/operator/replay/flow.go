@@ -1,6 +1,10 @@
 package replay
 
-import "math"
+import (
+	"maps"
+	"math"
+	"slices"
+)
 
 // unlimitedCapacity is the capacity of an edge that any amount may use.
 const unlimitedCapacity = math.MaxInt64
@@ -11,14 +15,14 @@ type flowNetwork struct {
 	// edges has the reverse of each at the index that differs in bit 0. edgeIndexes has those that leave each node.
 	edges       []flowEdge
 	edgeIndexes [][]int
+	// coveredSinks are the nodes with a deficit that flow has reached.
+	coveredSinks []int
 }
 
 type flowEdge struct {
 	target   int
 	residual int64
 	rank     edgeRank
-	// sink is the last node whose deficit the edge has helped to cover.
-	sink int
 }
 
 func (n *flowNetwork) addNode() (node int) {
@@ -45,10 +49,29 @@ func (n *flowNetwork) coverDeficits() {
 				break
 			}
 			for _, sink := range search.sinks {
-				n.excesses[sink] += search.pullFlow(sink, -n.excesses[sink], sink)
+				if amount := search.pullFlow(sink, -n.excesses[sink]); amount > 0 {
+					n.excesses[sink], n.coveredSinks = n.excesses[sink]+amount, append(n.coveredSinks, sink)
+				}
 			}
 		}
 	}
+}
+
+// findNearestSinks returns, for each node that flow passes, the nearest of coveredSinks that it leads to.
+func (n *flowNetwork) findNearestSinks() map[int]int {
+	sinks := map[int]int{}
+	for _, sink := range n.coveredSinks {
+		sinks[sink] = sink
+	}
+	for pending := slices.Sorted(maps.Keys(sinks)); len(pending) > 0; pending = pending[1:] {
+		for _, index := range n.edgeIndexes[pending[0]] {
+			reverse := n.edges[index]
+			if _, isFound := sinks[reverse.target]; index&1 == 1 && reverse.residual > 0 && !isFound {
+				sinks[reverse.target], pending = sinks[pending[0]], append(pending, reverse.target)
+			}
+		}
+	}
+	return sinks
 }
 
 // flowSearch is one phase of coverDeficits.
@@ -84,7 +107,7 @@ func (n *flowNetwork) searchFromSources(maxRank edgeRank) *flowSearch {
 }
 
 // pullFlow brings up to limit to node along shortest paths, and returns that amount.
-func (s *flowSearch) pullFlow(node int, limit int64, sink int) (amount int64) {
+func (s *flowSearch) pullFlow(node int, limit int64) (amount int64) {
 	if s.levels[node] == 1 {
 		amount = min(limit, s.excesses[node])
 		s.excesses[node] -= amount
@@ -96,9 +119,8 @@ func (s *flowSearch) pullFlow(node int, limit int64, sink int) (amount int64) {
 		if incoming.residual == 0 || incoming.rank > s.maxRank || s.levels[reverse.target] != s.levels[node]-1 {
 			continue
 		}
-		if pulled := s.pullFlow(reverse.target, min(limit-amount, incoming.residual), sink); pulled > 0 {
-			incoming.residual, reverse.residual, incoming.sink, amount = incoming.residual-pulled, reverse.residual+pulled, sink, amount+pulled
-		}
+		pulled := s.pullFlow(reverse.target, min(limit-amount, incoming.residual))
+		incoming.residual, reverse.residual, amount = incoming.residual-pulled, reverse.residual+pulled, amount+pulled
 		if amount == limit {
 			break
 		}

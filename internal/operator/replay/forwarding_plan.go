@@ -80,12 +80,12 @@ func (n netAmounts) getAmount(payerID, payeeID string) int64 {
 	return n[accountPair{payerID, payeeID}] - n[accountPair{payeeID, payerID}]
 }
 
-// planForwarding covers the debts and pendingChanges, which are as for buildSchedule.
-func planForwarding(snapshot *closureSnapshot, pendingChanges map[string][]accountCredit) *forwardingPlan {
+// planForwarding covers the debts. pendingCredits are as for buildSchedule.
+func planForwarding(snapshot *closureSnapshot, pendingCredits map[string][]accountCredit) *forwardingPlan {
 	p := &forwardingPlan{snapshot: snapshot, deadlines: map[string][]uint64{}, firstNodes: map[string]int{}}
 	p.listRoutes()
 	p.addNodes()
-	p.addSchedule(buildSchedule(snapshot, pendingChanges))
+	p.addSchedule(buildSchedule(snapshot, pendingCredits))
 	p.addRouteEdges()
 	p.network.coverDeficits()
 	return p
@@ -279,7 +279,7 @@ func (p *forwardingPlan) sumMissingTransfers() map[string]int64 {
 
 // listInferredForwardings returns the routes that carry more than is scheduled. It omits one for money that the opening would forward too.
 func (p *forwardingPlan) listInferredForwardings() (inferred []InferredForwarding) {
-	hasCancellation := map[*accountHistory]bool{}
+	hasCancellation, sinks := map[*accountHistory]bool{}, p.network.findNearestSinks()
 	for _, route := range p.routes {
 		hasCancellation[route.account] = hasCancellation[route.account] || p.getDeviation(route) < 0
 	}
@@ -287,7 +287,7 @@ func (p *forwardingPlan) listInferredForwardings() (inferred []InferredForwardin
 		if amount := p.getDeviation(route); amount > 0 && (!route.isPresent || hasCancellation[route.account]) {
 			index := slices.MaxFunc(route.edges, func(a, b int) int { return cmp.Compare(p.network.getFlow(a), p.network.getFlow(b)) })
 			inferred = append(inferred, InferredForwarding{
-				route.regionName, route.account.id, route.closure.successorID, amount, p.nodeAccounts[p.network.edges[index].sink],
+				route.regionName, route.account.id, route.closure.successorID, amount, p.nodeAccounts[sinks[p.network.edges[index].target]],
 			})
 		}
 	}

@@ -58,10 +58,10 @@ type scheduleBuilder struct {
 	cycleShares []*shareState
 }
 
-// buildSchedule takes the changes of the accounts' funds that the replay has yet to make. A debit is a negative one.
-func buildSchedule(snapshot *closureSnapshot, pendingChanges map[string][]accountCredit) forwardingSchedule {
+// buildSchedule takes, by account, the credits that the replay has yet to make.
+func buildSchedule(snapshot *closureSnapshot, pendingCredits map[string][]accountCredit) forwardingSchedule {
 	b := &scheduleBuilder{snapshot: snapshot, shares: map[shareKey]*shareState{}}
-	shares, events := b.createShares(pendingChanges)
+	shares, events := b.createShares(pendingCredits)
 	for _, share := range shares {
 		b.addSupply(share, 0, max(0, share.balance))
 	}
@@ -86,7 +86,7 @@ func buildSchedule(snapshot *closureSnapshot, pendingChanges map[string][]accoun
 }
 
 // createShares gives each share the balance that it would have without events, and without the transfers of earlier runs.
-func (b *scheduleBuilder) createShares(pendingChanges map[string][]accountCredit) (shares []*shareState, events []shareEvent) {
+func (b *scheduleBuilder) createShares(pendingCredits map[string][]accountCredit) (shares []*shareState, events []shareEvent) {
 	for _, accountID := range b.snapshot.accountIDs {
 		account := b.snapshot.accounts[accountID]
 		for _, history := range b.snapshot.histories {
@@ -105,12 +105,8 @@ func (b *scheduleBuilder) createShares(pendingChanges map[string][]accountCredit
 			share.addBalance(-credit.amount)
 			events = append(events, shareEvent{share, credit.timestamp, credit.amount})
 		}
-		for _, change := range pendingChanges[accountID] {
-			if share := b.shares[shareKey{accountID, change.region}]; change.amount > 0 {
-				events = append(events, shareEvent{share, change.timestamp, change.amount})
-			} else {
-				share.addBalance(change.amount)
-			}
+		for _, credit := range pendingCredits[accountID] {
+			events = append(events, shareEvent{b.shares[shareKey{accountID, credit.region}], credit.timestamp, credit.amount})
 		}
 	}
 	for _, transfer := range b.snapshot.transfers {

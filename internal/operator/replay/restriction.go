@@ -49,6 +49,12 @@ type lostHistory struct {
 // getRestoreTimestamp returns a timestamp between those of the surviving postings and those of the replay.
 func (h *lostHistory) getRestoreTimestamp() uint64 { return h.periods[len(h.periods)-1].Until }
 
+// isReplayedTransfer reports whether a replay has made the forwarding transfer with number in its ID, and the region has decided no write
+// since. Another restore may have followed. Any other transfer has its own timestamp as its number.
+func (h *lostHistory) isReplayedTransfer(number, timestamp uint64) bool {
+	return number > h.getRestoreTimestamp() || number != timestamp && number > h.endTimestamp
+}
+
 func (h *lostHistory) isLost(timestamp uint64) bool {
 	return timestamp >= h.periods[len(h.periods)-1].After ||
 		slices.ContainsFunc(h.periods, func(period config.LostPeriod) bool { return period.After <= timestamp && timestamp <= period.Until })

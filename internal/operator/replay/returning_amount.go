@@ -54,7 +54,11 @@ func listUnfundedDebits(unfunded []*Write, histories map[writeKey]*holdHistory, 
 			debit.spent, debit.credits = 0, nil
 		}
 		if hold := write.getFollowedHold(); histories[hold] != nil && !isReserveCounted[hold] {
-			debit.spent, isReserveCounted[hold] = debit.spent-histories[hold].computeReserved(isUnfunded), true
+			// A capture that its hold would cover lacks money only if a restore has released that.
+			if reserved := histories[hold].computeReserved(isUnfunded); write.capturedAmount == 0 || write.capturedAmount > reserved {
+				debit.spent -= reserved
+			}
+			isReserveCounted[hold] = true
 		}
 		isSeen[key], debits = true, append(debits, debit)
 	}

@@ -41,7 +41,7 @@ func init() {
 	const plan, schedule, restriction = "operator/replay/forwarding_plan.go", "operator/replay/forwarding_schedule.go", "operator/replay/restriction.go"
 	const history = "operator/replay/account_history.go"
 	linkBugs["TestReplayOfACreditAfterARestrictionThatItsRegionHadNotApplied"] = []plantedBug{
-		{"replay_forwards_more_than_the_deficit", "", []substitution{{"operator/replay/flow.go", "pullFlow(sink, -n.excesses[sink], sink)", "pullFlow(sink, math.MaxInt32, sink)"}}},
+		{"replay_forwards_more_than_the_deficit", "", []substitution{{"operator/replay/flow.go", "pullFlow(sink, -n.excesses[sink])", "pullFlow(sink, math.MaxInt32)"}}},
 		{"replay_prefers_the_later_successor", "", []substitution{{plan, "sourceDeadline != 0 {", "sourceDeadline != 0 && route.isPresent {"}}},
 	}
 	linkBugs["TestReplayForwardsEarlierCreditsWithoutAnotherRegionsRestriction"] = []plantedBug{

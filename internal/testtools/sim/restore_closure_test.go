@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
@@ -36,13 +37,14 @@ type closureHistory struct {
 	// concurrentFreezeIDs are those that the other side of the partition lacks.
 	concurrentFreezeIDs []string
 	expiryTimes         []time.Duration
+	hasCycle            bool
 }
 
-func (h *closureHistory) startTwoRegions(rightsRegions string) {
+func (h *closureHistory) startTwoRegions(nodeCount int, rightsRegions string) {
 	names := []string{"us", "eu"}
 	h.scenario = drawScenario(h.random, h.options)
 	h.scenario.topology = &topology.Topology{Regions: names, Links: []topology.Link{{Between: names, RoundTripMillis: 80}}}
-	h.scenario.cluster = newCluster(names, 2, func() int { return config.ReplicaCount })
+	h.scenario.cluster = newCluster(names, 2, func() int { return nodeCount })
 	h.scenario.tuning.NetChangeThreshold, h.scenario.tuning.NetChangeAge = 64, time.Nanosecond
 	h.startCluster()
 	h.waitUntilRecovered()
@@ -87,6 +89,10 @@ func (h *closureHistory) runClosure(region int, accountID, successorID string) {
 	h.runWrite(region, fmt.Sprintf(`close_account {account_id: %q id: %q successor: %q}`, accountID, h.mintID(region), successorID), func() {
 		h.successorIDs[accountID] = append(h.successorIDs[accountID], successorID)
 	})
+	// The account that has kept the money of a cycle notices its end only at its next attempt.
+	if h.hasCycle {
+		h.runFor(time.Second)
+	}
 }
 
 func (h *closureHistory) runRestriction(region int) {
@@ -129,7 +135,12 @@ func (h *closureHistory) runPayment(region int) {
 	if choice < 2 && len(h.openHolds) > 0 {
 		hold := h.openHolds[0]
 		text := fmt.Sprintf(`void_hold {account_id: %q hold_id: %q id: %q}`, hold.payerID, hold.id, h.mintID(hold.region))
-		if h.openHolds = h.openHolds[1:]; h.random.drawChance(0.7) {
+		switch h.openHolds = h.openHolds[1:]; {
+		case hold.amount > 1 && h.random.drawChance(0.25):
+			hold.amount /= 2
+			h.openHolds = append(h.openHolds, hold)
+			text = fmt.Sprintf(`adjust_hold {account_id: %q hold_id: %q id: %q amount: %d}`, hold.payerID, hold.id, h.mintID(hold.region), hold.amount)
+		case h.random.drawChance(0.7):
 			text = h.newCapture(hold).text
 		}
 		h.runWrite(hold.region, text, func() {})
@@ -145,6 +156,9 @@ func (h *closureHistory) runPayment(region int) {
 	switch fields := fmt.Sprintf(`account_id: %q id: %q amount: %d`, accountID, id, amount); {
 	case choice < 8:
 		h.runWrite(region, "withdraw {"+fields+"}", func() {})
+	case choice == 8:
+		legs := fmt.Sprintf(`legs {from: %q to: %q amount: %d} legs {from: %q to: %[2]q amount: 1}`, accountID, payeeID, amount-amount/2, drawElement(h.random, payerIDs...))
+		h.runWrite(region, fmt.Sprintf("create_transaction {id: %q %s}", id, legs), func() {})
 	case choice < 10:
 		h.runWrite(region, fmt.Sprintf("transfer {%s to: %q}", fields, payeeID), func() {})
 	case h.random.drawChance(0.7):
@@ -194,6 +208,7 @@ func (h *closureHistory) runSurvivingSteps() {
 			h.runClosure(regionEU, otherID, accountID)
 			h.setPartitioned(false)
 			h.runFor(convergenceLimit)
+			h.hasCycle = true
 		}
 	}
 	h.runSteps(h.random.IntN(10), func() {})
@@ -227,21 +242,33 @@ func (h *closureHistory) drawSource() (source *backup.Archive, extend func()) {
 	return source, func() { h.copyStreams(source, probability) }
 }
 
+// summarizeBacklog interrupts the partition until eu has a net change of us, but not its backfill.
+func (h *closureHistory) summarizeBacklog() {
+	h.runFor(5 * time.Second)
+	h.changeIsolation(h.lost, -1)
+	apiFixture{h.simulation, h.t}.waitForCounterIncrease("nets_applied")
+	h.changeIsolation(h.lost, 1)
+	h.runFor(3 * time.Second)
+}
+
+func (h *closureHistory) startDrainingEU() {
+	next := h.cluster.NewSuccessor()
+	require.NoError(h.t, next.StartRetirement(regionEU, regionUS))
+	h.setConfiguration(next)
+	h.runFor(2 * time.Second)
+}
+
 // loseOneRegion loses us in a partition, perhaps during the backfill of an earlier one. eu restricts accounts meanwhile, and in the outage.
 func (h *closureHistory) loseOneRegion() (expected map[string][2]int64) {
 	h.lost, h.payingRegions, h.restrictingRegions = []int{regionUS}, []int{regionUS}, []int{regionUS, regionEU}
-	h.startTwoRegions(`rights_regions: "us"`)
+	h.startTwoRegions(config.ReplicaCount, `rights_regions: "us"`)
 	h.runSurvivingSteps()
 	h.restrictingRegions = drawElement(h.random, []int{regionUS}, []int{regionUS, regionUS, regionUS, regionEU}, []int{regionUS, regionEU})
 	source, extend := h.drawSource()
 	if h.setPartitioned(true); h.random.drawChance(0.3) {
 		extend = func() {}
 		h.runSteps(10, extend)
-		h.runFor(5 * time.Second)
-		h.changeIsolation(h.lost, -1)
-		apiFixture{h.simulation, h.t}.waitForCounterIncrease("nets_applied")
-		h.changeIsolation(h.lost, 1)
-		h.runFor(3 * time.Second)
+		h.summarizeBacklog()
 	}
 	h.runSteps(24, extend)
 	expected = h.finishSteps()
@@ -260,15 +287,12 @@ func (h *closureHistory) loseOneRegion() (expected map[string][2]int64) {
 func (h *closureHistory) loseAllRegions() (expected map[string][2]int64) {
 	h.lost = []int{regionUS, regionEU}
 	h.payingRegions, h.restrictingRegions = h.lost, h.lost
-	h.startTwoRegions("")
+	h.startTwoRegions(config.ReplicaCount, "")
 	h.runSurvivingSteps()
 	source, extend := h.drawSource()
 	if h.runSteps(12, extend); h.random.drawChance(0.3) {
-		next := h.cluster.NewSuccessor()
-		require.NoError(h.t, next.StartRetirement(regionEU, regionUS))
-		h.setConfiguration(next)
+		h.startDrainingEU()
 		h.payingRegions, extend = []int{regionUS}, func() { h.runFor(2 * time.Second) }
-		extend()
 	}
 	h.runSteps(16, extend)
 	expected = h.finishSteps()
@@ -297,11 +321,27 @@ func sumUndetermined(amounts map[string][2]int64, accountIDs []string) map[strin
 	return result
 }
 
+// loseReplay loses us again, with a part of each shard's replay.
+func (h *closureHistory) loseReplay() {
+	h.runFor(5 * time.Second)
+	source := h.takeBackup()
+	h.setPartitioned(true)
+	h.beforeBatch = func([]*pb.AnsweredWrite) { h.copyStreams(source, 0.02) }
+	h.replayRecord()
+	h.beforeBatch = nil
+	h.copyStreams(source, 0.5)
+	h.loseAndRestore(h.lost, source)
+	h.waitUntilRecovered()
+}
+
 func (h *closureHistory) requireExactReplay(expected map[string][2]int64) {
 	if h.waitUntilRecovered(); h.random.drawChance(0.5) {
 		whole := h.filterRecord(func([]byte) bool { return h.random.drawChance(0.8) })
 		h.t.Log("the first replay has", h.replayRecord().Counts)
 		h.record = *bytes.NewBuffer(whole)
+	}
+	if len(h.lost) == 1 && h.random.drawChance(0.25) {
+		h.loseReplay()
 	}
 	undeterminedIDs := h.listUndeterminedAccounts()
 	var first map[string][2]int64

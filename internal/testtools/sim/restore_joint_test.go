@@ -37,6 +37,8 @@ type jointLoss struct {
 	freezes, refundable []jointHold
 	// frozenCounts has the number of confirmed freezes of each account that no confirmed unfreeze has lifted.
 	frozenCounts map[string]int
+	// beforeBatch, if set, precedes each call of a replay.
+	beforeBatch func(batch []*pb.AnsweredWrite)
 }
 
 type jointHold struct {
@@ -234,6 +236,9 @@ func (j *jointLoss) replayRecord() *replay.Report {
 	writes, err := replay.Parse(j.cluster, "record", bytes.NewReader(j.record.Bytes()))
 	require.NoError(j.t, err)
 	report, err := replay.Run(context.Background(), j.cluster, regions, writes, func(_ context.Context, region int, batch []*pb.AnsweredWrite) ([]*pb.ReplayResult, error) {
+		if j.beforeBatch != nil {
+			j.beforeBatch(batch)
+		}
 		return j.getClient(region).replayBatch(batch), nil
 	})
 	require.NoError(j.t, err)
