@@ -89,10 +89,13 @@ func main() {
 	errorLog := slog.NewLogLogger(slog.NewJSONHandler(os.Stderr, nil), slog.LevelWarn)
 	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, errorLog.Writer()))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newRootCommand().ExecuteContext(ctx)
+	root, errorOutput := newRootCommand(), makeInterruptible(ctx, os.Stderr)
+	root.SetOut(makeInterruptible(ctx, os.Stdout))
+	root.SetErr(errorOutput)
+	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
-		printError(os.Stderr, err)
+		printError(errorOutput, err)
 		if errors.Is(err, node.ErrPermanent) || errors.Is(err, version.ErrUnsupported) {
 			os.Exit(permanentFailureStatus)
 		}
