@@ -191,6 +191,11 @@ func (i *importer) submitBatch() (*batch, error) {
 	if len(rows) == 0 {
 		return nil, err
 	}
+	return i.submitRows(rows)
+}
+
+// submitRows takes at least one row.
+func (i *importer) submitRows(rows []Row) (*batch, error) {
 	b := &batch{rows: rows, errs: make([]error, len(rows)), done: make(chan struct{})}
 	indexesByOwner := map[string][]int{}
 	for index := range rows {
@@ -237,10 +242,15 @@ func (i *importer) submitBatch() (*batch, error) {
 // finishBatch waits for a batch. It returns an error if an opening has no final answer.
 func (i *importer) finishBatch(b *batch) error {
 	<-b.done
+	var trimmedRows []Row
 	for index, row := range b.rows {
 		switch err := b.errs[index]; {
 		case err == nil:
 			i.result.ConfirmedCount++
+		case errors.Is(err, client.ErrConflict) && row.Trimmed != nil:
+			// The account exists, so this can only confirm it.
+			row.Reference, row.Metadata, row.Trimmed = row.Trimmed.Reference, row.Trimmed.Metadata, nil
+			trimmedRows = append(trimmedRows, row)
 		case errors.Is(err, client.ErrConflict):
 			i.rejections.add(&RowError{row.Line, row.IDColumn, newConflictError(&row)})
 		case errors.Is(err, client.ErrInvalid):
@@ -250,7 +260,14 @@ func (i *importer) finishBatch(b *batch) error {
 		}
 	}
 	i.display.UpdatePhase(int64(i.result.ConfirmedCount+i.rejections.count), nil)
-	return nil
+	if len(trimmedRows) == 0 {
+		return nil
+	}
+	repeated, err := i.submitRows(trimmedRows)
+	if err != nil {
+		return err
+	}
+	return i.finishBatch(repeated)
 }
 
 func newConflictError(row *Row) error {

@@ -21,6 +21,8 @@ type lineScanner struct {
 	scanner *bufio.Scanner
 	// lineNumber is that of the last line returned, from 1.
 	lineNumber int
+	// lineBreak ends that line.
+	lineBreak string
 	// unterminatedLines has the numbers of the lines at which the input, or a file that is joined in it, ended without a line break.
 	// Reader removes those that are complete.
 	unterminatedLines []int
@@ -40,10 +42,14 @@ func newLineScanner(input io.Reader) *lineScanner {
 func (s *lineScanner) splitLine(data []byte, atEOF bool) (advance int, line []byte, err error) {
 	end := bytes.IndexAny(data, "\r\n")
 	if end >= 0 && end+1 < len(data) && data[end] == '\r' && data[end+1] != '\n' {
+		s.lineBreak = "\r"
 		return end + 1, data[:end], nil
 	}
 	if atEOF && end < 0 && len(data) > 0 {
 		s.markUnterminated(s.lineNumber+1, data)
+	}
+	if s.lineBreak = "\n"; end >= 0 && data[end] == '\r' {
+		s.lineBreak = "\r\n"
 	}
 	return bufio.ScanLines(data, atEOF)
 }
@@ -84,6 +90,9 @@ type sectionReader struct {
 	lines      *lineScanner
 	pending    bytes.Buffer
 	quoteCount int
+	// quotedLines is indexed by line number. It lacks those before firstKeptLine.
+	quotedLines   map[int]quotedLine
+	firstKeptLine int
 	// markLine is the number of the last line if the section ended at a byte order mark inside it, and otherwise 0.
 	markLine int
 	// err is returned once pending is empty.
@@ -106,6 +115,9 @@ func (r *sectionReader) appendLine() error {
 		return err
 	}
 	defer r.pending.WriteByte('\n')
+	if r.quoteCount%2 == 1 || bytes.IndexByte(line, '"') >= 0 {
+		r.quotedLines[r.lines.lineNumber] = quotedLine{string(line), r.lines.lineBreak}
+	}
 	for isLineStart := true; ; isLineStart = false {
 		before, after, hasMark := bytes.Cut(line, byteOrderMark)
 		r.pending.Write(before)
@@ -121,5 +133,11 @@ func (r *sectionReader) appendLine() error {
 		}
 		r.pending.Write(byteOrderMark)
 		line = after
+	}
+}
+
+func (r *sectionReader) dropLinesBefore(lineNumber int) {
+	for ; r.firstKeptLine < lineNumber; r.firstKeptLine++ {
+		delete(r.quotedLines, r.firstKeptLine)
 	}
 }

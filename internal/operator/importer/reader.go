@@ -113,7 +113,7 @@ func (r *Reader) tryHeader(text []byte, lineNumber int, failure *error) (isHeade
 		case matchCount == requiredColumnCount && syntaxError == nil && err != nil:
 			return true, fmt.Errorf("line %d: %w", lineNumber, err)
 		case matchCount == requiredColumnCount && syntaxError == nil:
-			r.header, r.section = parsed, &sectionReader{lines: r.lines}
+			r.header, r.section = parsed, &sectionReader{lines: r.lines, quotedLines: map[int]quotedLine{}, firstKeptLine: r.lines.lineNumber}
 			r.records, r.recordsOffset = newCSVReader(r.section, delimiter), r.lines.lineNumber
 			return true, nil
 		case matchCount >= requiredColumnCount-1 && syntaxError != nil:
@@ -148,10 +148,12 @@ func (r *Reader) ReadRow() (Row, error) {
 		if err != nil {
 			return Row{}, err
 		}
+		r.section.dropLinesBefore(r.getCellLine(0))
 		row, rowError := r.header.parseRow(r.getCellLine(0), cells, &r.schema)
 		if rowError == nil {
 			r.splitAmounts.observeRow(r.records, r.header, row.Line, cells)
-			return row, r.checkLastCell(cells)
+			err := r.keepQuotedText(&row, cells)
+			return row, cmp.Or(err, r.checkLastCell(cells))
 		}
 		parsed, matchCount, err := parseHeader(cells, r.schema.IgnoredColumns)
 		if matchCount < requiredColumnCount {

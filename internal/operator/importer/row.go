@@ -27,6 +27,14 @@ type Row struct {
 	Reference      string
 	Metadata       map[string]string
 	RightsRegions  []string
+	// Trimmed is nil unless earlier releases, which trimmed quoted text and converted its line breaks, have imported other values.
+	Trimmed *Annotation
+}
+
+// Annotation is the text of an account.
+type Annotation struct {
+	Reference string
+	Metadata  map[string]string
 }
 
 // RowError is a defect of one row. Reading can continue after it.
