@@ -114,15 +114,17 @@ groups:
       - alert: EscrowDBSlowPayments
         expr: >-
           histogram_quantile(0.99, sum by (region, le) (rate(escrowdb_request_duration_seconds_bucket{
-          operation=~"transfer|withdraw|deposit", outcome="ok", cross_region="false"}[5m]))) > 0.03
+          operation=~"transfer|withdraw|deposit|hold|adjust_hold|capture|void|refund|transaction", outcome="ok", cross_region="false"}[5m]))) > 0.03
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "The p99 latency of local payments in region {{ $labels.region }} is above 30 ms."
       - alert: EscrowDBRightsMisplaced
         expr: >-
-          sum by (region) (rate(escrowdb_request_duration_seconds_count{operation=~"transfer|withdraw", outcome="ok", cross_region="true"}[10m]))
-          / sum by (region) (rate(escrowdb_request_duration_seconds_count{operation=~"transfer|withdraw", outcome="ok"}[10m])) > 0.05
+          sum by (region) (rate(escrowdb_request_duration_seconds_count{operation=~"transfer|withdraw|hold|adjust_hold|capture|refund|transaction",
+          outcome="ok", cross_region="true", always_cross_region!="true"}[10m]))
+          / sum by (region) (rate(escrowdb_request_duration_seconds_count{operation=~"transfer|withdraw|hold|adjust_hold|capture|refund|transaction",
+          outcome="ok"}[10m])) > 0.05
         for: 30m
         labels: {severity: ticket}
         annotations:

@@ -80,3 +80,20 @@ tests:
           - {labels: '{alertname="EscrowDBSlowPayments", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBRightsMisplaced", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBAuthenticationFailures", region="bad"}', value: 1}
+
+  # Region "bad" takes only card payments. Region "good" has withdrawals with the durability two_regions.
+  - interval: 1m
+    input_series:
+      - {series: 'escrowdb_request_duration_seconds_count{region="good", operation="withdraw", outcome="ok", cross_region="false", always_cross_region="false"}', values: 0+1000x90}
+      - {series: 'escrowdb_request_duration_seconds_count{region="good", operation="withdraw", outcome="ok", cross_region="true", always_cross_region="true"}', values: 0+500x90}
+      - {series: 'escrowdb_request_duration_seconds_count{region="bad", operation="hold", outcome="ok", cross_region="false", always_cross_region="false"}', values: 0+1000x90}
+      - {series: 'escrowdb_request_duration_seconds_count{region="bad", operation="hold", outcome="ok", cross_region="true", always_cross_region="false"}', values: 0+500x90}
+      - {series: 'escrowdb_request_duration_seconds_bucket{region="bad", operation="capture", outcome="ok", cross_region="false", le="0.03"}', values: 0+900x90}
+      - {series: 'escrowdb_request_duration_seconds_bucket{region="bad", operation="capture", outcome="ok", cross_region="false", le="0.05"}', values: 0+1000x90}
+      - {series: 'escrowdb_request_duration_seconds_bucket{region="bad", operation="capture", outcome="ok", cross_region="false", le="+Inf"}', values: 0+1000x90}
+    promql_expr_test:
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing", alertname=~"EscrowDBSlowPayments|EscrowDBRightsMisplaced"})
+        eval_time: 80m
+        exp_samples:
+          - {labels: '{alertname="EscrowDBSlowPayments", region="bad"}', value: 1}
+          - {labels: '{alertname="EscrowDBRightsMisplaced", region="bad"}', value: 1}

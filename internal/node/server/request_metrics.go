@@ -27,10 +27,15 @@ type requestClass struct {
 	operation              wire.Operation
 	code                   wire.Code
 	isRefused, crossRegion bool
+	// isAlwaysCrossRegion means that no placement of rights or clients spares the request its wait for another region.
+	isAlwaysCrossRegion bool
 }
 
 func classifyRequest(request *wire.Request, response *wire.Response) requestClass {
-	return requestClass{request.Operation, response.Code, response.Reason != pb.Reason_none, response.CrossRegion}
+	// An up_to leg asks every region unless its payer covers it.
+	isAlwaysCrossRegion := response.CrossRegion && (request.Terms.GetNeedsTwoRegions() ||
+		slices.ContainsFunc(response.Payment.GetTransaction().GetLegs(), func(leg *pb.LegOutcome) bool { return leg.UpTo && leg.Amount < leg.RequestedAmount }))
+	return requestClass{request.Operation, response.Code, response.Reason != pb.Reason_none, response.CrossRegion, isAlwaysCrossRegion}
 }
 
 type latencyHistogram struct {
@@ -106,9 +111,10 @@ func (m *requestMetrics) countRejection(err error) error {
 
 // requestSeries is a copy of one histogram.
 type requestSeries struct {
-	Operation   string `json:"operation"`
-	Outcome     string `json:"outcome"`
-	CrossRegion bool   `json:"cross_region"`
+	Operation           string `json:"operation"`
+	Outcome             string `json:"outcome"`
+	CrossRegion         bool   `json:"cross_region"`
+	IsAlwaysCrossRegion bool   `json:"always_cross_region"`
 	// Counts has one entry per bucket, and is not cumulative.
 	Counts     []uint64 `json:"counts"`
 	sumSeconds float64
@@ -119,7 +125,8 @@ func (m *requestMetrics) iterateSeries() iter.Seq[requestSeries] {
 		for class, histogram := range *m.histograms.Load() {
 			series := requestSeries{
 				Operation: strings.ToLower(class.operation.String()), Outcome: strings.ToLower(class.code.String()),
-				CrossRegion: class.crossRegion, sumSeconds: time.Duration(histogram.sumNanoseconds.Load()).Seconds(),
+				CrossRegion: class.crossRegion, IsAlwaysCrossRegion: class.isAlwaysCrossRegion,
+				sumSeconds: time.Duration(histogram.sumNanoseconds.Load()).Seconds(),
 			}
 			if class.isRefused && class.code == wire.Code_OK {
 				series.Outcome = "refused"
@@ -136,7 +143,8 @@ func (m *requestMetrics) iterateSeries() iter.Seq[requestSeries] {
 
 var (
 	latencyDescriptor = prometheus.NewDesc("escrowdb_request_duration_seconds",
-		"Time from a client request's arrival to its result, with an estimate of its wait during a stall of the machine.", []string{"operation", "outcome", "cross_region"}, nil)
+		"Time from a client request's arrival to its result, with an estimate of its wait during a stall of the machine.",
+		[]string{"operation", "outcome", "cross_region", "always_cross_region"}, nil)
 	rejectionDescriptor = prometheus.NewDesc("escrowdb_requests_rejected_total",
 		"Client requests that were not executed.", []string{"reason"}, nil)
 	rejectionReasons = map[codes.Code]string{
@@ -160,7 +168,7 @@ func (m *requestMetrics) Collect(metrics chan<- prometheus.Metric) {
 			}
 		}
 		metrics <- prometheus.MustNewConstHistogram(latencyDescriptor, total, series.sumSeconds, buckets,
-			series.Operation, series.Outcome, strconv.FormatBool(series.CrossRegion))
+			series.Operation, series.Outcome, strconv.FormatBool(series.CrossRegion), strconv.FormatBool(series.IsAlwaysCrossRegion))
 	}
 	for code, reason := range rejectionReasons {
 		metrics <- prometheus.MustNewConstMetric(rejectionDescriptor, prometheus.CounterValue, float64(m.rejections[code].Load()), reason)

@@ -32,8 +32,8 @@ func TestRequestsAreCountedByOperationAndOutcome(t *testing.T) {
 
 	_, body := f.sendHTTP(t, "GET /metrics", "")
 	for _, expected := range []string{
-		`escrowdb_request_duration_seconds_count{cross_region="true",operation="withdraw",outcome="refused"} 1`,
-		`escrowdb_request_duration_seconds_count{cross_region="false",operation="deposit",outcome="ok"} 3`,
+		`escrowdb_request_duration_seconds_count{always_cross_region="false",cross_region="true",operation="withdraw",outcome="refused"} 1`,
+		`escrowdb_request_duration_seconds_count{always_cross_region="false",cross_region="false",operation="deposit",outcome="ok"} 3`,
 		`escrowdb_requests_rejected_total{reason="invalid"} 2`,
 		`escrowdb_requests_rejected_total{reason="unauthenticated"} 1`,
 	} {
@@ -83,4 +83,15 @@ func BenchmarkObserveCompletions(b *testing.B) {
 			vector.WithLabelValues("transfer", "ok", "false").Observe(time.Since(startTime).Seconds())
 		}
 	})
+}
+
+func TestWaitThatNoPlacementAvoidsHasItsOwnLabel(t *testing.T) {
+	newSweep := func(amount int64) *wire.Response {
+		legs := []*pb.LegOutcome{{UpTo: true, RequestedAmount: 10, Amount: amount}}
+		return &wire.Response{CrossRegion: true, Payment: &pb.Payment{Transaction: &pb.Transaction{Legs: legs}}}
+	}
+	durable := &wire.Request{Terms: &wire.Terms{NeedsTwoRegions: true}}
+	require.True(t, classifyRequest(durable, &wire.Response{CrossRegion: true}).isAlwaysCrossRegion)
+	require.True(t, classifyRequest(new(wire.Request), newSweep(9)).isAlwaysCrossRegion)
+	require.False(t, classifyRequest(new(wire.Request), newSweep(10)).isAlwaysCrossRegion)
 }
