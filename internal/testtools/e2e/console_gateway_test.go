@@ -20,7 +20,9 @@ func TestConsoleCountsGatewaysSeparately(t *testing.T) {
 	c.applyFault(t, "kill eu-gateway-1")
 	b.waitForSentence("#summary", "15 of 15 nodes and 4 of 5 gateways ready")
 	b.waitForText("#failed-nodes", `^No answer: eu-gateway-1\.`)
-	b.waitForSentence("#health", "Degraded")
+	b.waitForSentence("#health.bad", "No gateway in eu")
+	b.waitForSentence("#figure-failed.bad", "Unknown")
+	b.waitForSentence("#figure-on-time", "–")
 	c.applyFault(t, "start eu-gateway-1")
 	b.waitForSentence("#summary", "15 of 15 nodes and 5 of 5 gateways ready")
 }

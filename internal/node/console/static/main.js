@@ -39,8 +39,8 @@ function setHealth(text, severity) {
   getElement('health').className = `badge ${severity}`;
 }
 
-/** @type {(report: ClusterReport) => void} */
-function renderHealth(report) {
+/** @type {(report: ClusterReport, recent: Sample[]) => void} */
+function renderHealth(report, recent) {
   const alarms = report.nodes.flatMap(({name, report}) => report?.status.alarms.map((alarm) => `${name}: ${alarm}`) ?? []);
   updateChildren(getElement('alarms'), alarms.map((alarm) => createElement('li', {}, alarm)));
   const readyCount = report.nodes.filter((node) => node.report?.status.ready).length;
@@ -54,6 +54,7 @@ function renderHealth(report) {
   else if (peers.some((peer) => peer.link === 'unreachable')) setHealth('Partitioned', 'warning');
   else if (readyCount < report.nodes.length || failedWitnesses.length > 0 || peers.some((peer) => peer.link !== 'direct')) setHealth('Degraded', 'warning');
   else if (regions.some((region) => describeLag(report, region))) setHealth('Lagging', 'warning');
+  else if (recent.some((sample) => sample.retryable > 0)) setHealth('Writes failing', 'warning');
   else if (slowNodes.length > 0) setHealth('Slow node', 'warning');
   else setHealth('Healthy', 'good');
   getElement('summary').textContent = describeReadiness(report.nodes);
@@ -112,7 +113,7 @@ async function renderReport(report) {
   samples = [...listRecentSamples(historyMs), computeSample(previous, report)];
   [lastReport, lastReportTime, pollFailure] = [report, Date.now(), ''];
   const [regions, recent] = [listRegions(report), listRecentSamples(figureWindowMs)];
-  renderHealth(report);
+  renderHealth(report, recent);
   renderFigures(regions, recent);
   renderRegionRates(report, recent);
   renderTopology(report);

@@ -12,6 +12,7 @@ import {describeConfirmation, listLegDetails} from './transaction.js';
  *   payees: import('./rows.js').Payee[], time: string, related_id: string, currency: string, released: string, excess?: string,
  *   amount_limit?: string, token_name?: string, successor?: string, duplicate_of?: string, transaction?: import('./transaction.js').Transaction}} Payment
  */
+/** @typedef {{sentence: string, currency: string, transaction?: import('./transaction.js').Transaction}} Outcome */
 
 const maxRefundCount = 1000;
 
@@ -94,10 +95,10 @@ async function describeAbsence(payerId, paymentId, apiPrefix) {
   /** @type {Payment | null} */
   const match = await callApi(`${getPaymentPath(apiPrefix, payerId, paymentId)}?match_any_region=true`).catch(() => null);
   if (match) return `${payerId} has no payment ${paymentId}, but has ${match.id}, with the same name under another prefix.`;
-  return `${payerId} has no payment ${paymentId}. A payment is found under the account that paid it, and a deposit under its own.`;
+  return `${payerId} has no payment ${paymentId}. A payment is found under the account that paid it, a deposit under its own, and a refused transaction only under the payer of its first leg.`;
 }
 
-/** @type {(payment: Payment, apiPrefix: string) => Promise<{sentence: string, currency: string}>} */
+/** @type {(payment: Payment, apiPrefix: string) => Promise<Outcome>} */
 async function describeOutcome(payment, apiPrefix) {
   if (payment.status === 'refused') return explainRefusal(payment, apiPrefix);
   const {currency, amount} = payment;
@@ -144,8 +145,8 @@ async function loadRefunds(payment, apiPrefix) {
   }
 }
 
-/** @type {(payment: Payment, outcome: {sentence: string, currency: string}, refunds: {summary: string, refunds: Payment[]}) => void} */
-function renderPayment(payment, {sentence, currency}, {summary, refunds}) {
+/** @type {(payment: Payment, outcome: Outcome, refunds: {summary: string, refunds: Payment[]}) => void} */
+function renderPayment(payment, {sentence, currency, transaction = payment.transaction}, {summary, refunds}) {
   const {account_id: accountId, related_id: relatedId, payees} = payment;
   Object.assign(getElement('payment-outcome'), {textContent: sentence, className: payment.status === 'confirmed' ? 'good' : 'bad'});
   /** @type {(amount?: string) => string} */
@@ -157,7 +158,7 @@ function renderPayment(payment, {sentence, currency}, {summary, refunds}) {
     [relatedName, relatedId && createPaymentLink(payment.kind === 'refund' ? payees[0].to : accountId, relatedId)],
     ['successor', payment.successor ? createAccountLink(payment.successor) : ''],
     ['duplicate of', payment.duplicate_of ? createPaymentLink(accountId, payment.duplicate_of) : ''],
-    ...listLegDetails(payment.transaction),
+    ...listLegDetails(transaction),
     ['released', formatUnlessZero(payment.released)], ['beyond the hold', formatUnlessZero(payment.excess)],
     ['reason', payment.reason], ['token', payment.token_name ?? ''], ['reference', createUserText(payment.reference)],
   ], payment.metadata);

@@ -4,11 +4,22 @@ import {formatKind, formatMoney} from './format.js';
 
 /** @typedef {import('./payment.js').Payment} Payment */
 
+/** @type {(id: string, apiPrefix: string) => Promise<{id: string, currency: string, isMissing: boolean}>} */
+const readCurrency = (id, apiPrefix) => callApi(`${getAccountPath(apiPrefix, id)}?allow_pending_credits=true`).then(
+  (account) => ({id, currency: account.currency, isMissing: false}), (error) => ({id, currency: '', isMissing: hasStatus(error, 404)}));
+
+/** @type {(transaction: import('./transaction.js').Transaction, apiPrefix: string) => Promise<import('./transaction.js').Transaction>} */
+async function addLegCurrencies(transaction, apiPrefix) {
+  const payers = await Promise.all([...new Set(transaction.legs.map((leg) => leg.from))].map((id) => readCurrency(id, apiPrefix)));
+  return {...transaction, legs: transaction.legs.map((leg) => ({...leg, currency: payers.find((payer) => payer.id === leg.from)?.currency ?? ''}))};
+}
+
 /**
  * Explains a refusal, which stores no currency, from the accounts that it names.
  * @param {Payment} payment
  * @param {string} apiPrefix
- * @returns {Promise<{sentence: string, currency: string}>} currency is '' if none of the accounts can be read
+ * @returns {Promise<{sentence: string, currency: string, transaction?: import('./transaction.js').Transaction}>} currency is that of the payment's
+ *   own amounts, or '' if none of the accounts can be read. transaction has the currencies of its legs.
  */
 export async function explainRefusal(payment, apiPrefix) {
   const legIndex = payment.transaction?.refused_leg;
@@ -16,12 +27,13 @@ export async function explainRefusal(payment, apiPrefix) {
   if (leg) payment = {...payment, account_id: leg.from, payees: [{to: leg.to, amount: leg.requested_amount}]};
   const needsPayees = ['account_not_found', 'currency_mismatch'].includes(payment.reason);
   const payeeIds = payment.successor ? [payment.successor] : payment.payees.map((payee) => payee.to);
-  const accountIds = [payment.account_id, ...(needsPayees ? payeeIds : [])];
-  const accounts = await Promise.all(accountIds.map((id) => callApi(`${getAccountPath(apiPrefix, id)}?allow_pending_credits=true`).then(
-    (account) => ({id, currency: /** @type {string} */ (account.currency), isMissing: false}),
-    (error) => ({id, currency: '', isMissing: hasStatus(error, 404)}))));
+  const accounts = await Promise.all([payment.account_id, ...(needsPayees ? payeeIds : [])].map((id) => readCurrency(id, apiPrefix)));
   const currency = accounts.find((account) => account.currency)?.currency ?? '';
-  if (leg) return {sentence: `The transaction was refused in leg ${legIndex} because ${describeCause(payment, accounts, currency)}.`, currency};
+  if (leg && payment.transaction) {
+    const transaction = await addLegCurrencies(payment.transaction, apiPrefix);
+    const sentence = `The transaction was refused in leg ${legIndex} because ${describeCause(payment, accounts, currency)}.`;
+    return {sentence, currency: transaction.legs[0].currency, transaction};
+  }
   const subject = payment.amount === '0' ? formatKind(payment.kind) : `${formatKind(payment.kind)} of ${formatMoney(payment.amount, currency)}`;
   return {sentence: `The ${subject} was refused because ${describeCause(payment, accounts, currency)}.`, currency};
 }

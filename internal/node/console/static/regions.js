@@ -1,17 +1,17 @@
 // @ts-check
 // Derives the state of each region from a cluster report.
 import {formatDuration} from './format.js';
-import {listNodes, listRegions} from './samples.js';
+import {hasLostGateways, listNodes, listRegions} from './samples.js';
 
 /** @typedef {import('./samples.js').ClusterReport} ClusterReport */
 /** @typedef {import('./samples.js').Replica & {node: string}} PlacedReplica */
-/** @typedef {'Ready' | 'Preparing a split' | 'Locked for a split' | 'Splitting' | 'Joining' | 'Draining' | 'Retiring' | 'Slow node' | 'Degraded' | 'Closed after a restore' | 'No leader' | 'No majority' | 'No answer'} RegionState */
+/** @typedef {'Ready' | 'Preparing a split' | 'Locked for a split' | 'Splitting' | 'Joining' | 'Draining' | 'Retiring' | 'Slow node' | 'Degraded' | 'Closed after a restore' | 'No gateway' | 'No leader' | 'No majority' | 'No answer'} RegionState */
 
 export const replicaCount = 3;
 /** @type {Record<RegionState, 'good' | 'warning' | 'bad'>} */
 export const stateSeverities = {
   'Ready': 'good', 'Preparing a split': 'good', 'Locked for a split': 'warning', 'Splitting': 'warning', 'Joining': 'warning', 'Draining': 'warning', 'Retiring': 'warning',
-  'Slow node': 'warning', 'Degraded': 'warning', 'Closed after a restore': 'bad', 'No leader': 'bad', 'No majority': 'bad', 'No answer': 'bad',
+  'Slow node': 'warning', 'Degraded': 'warning', 'Closed after a restore': 'bad', 'No gateway': 'bad', 'No leader': 'bad', 'No majority': 'bad', 'No answer': 'bad',
 };
 const joiningStates = ['preparing', 'joining', 'member'];
 const nonVotingRoles = ['learner', 'recovering'];
@@ -41,18 +41,21 @@ export function describeReadiness(nodes) {
 /** @type {(report: ClusterReport) => string[]} */
 export const listSilentNodes = (report) => report.nodes.filter((node) => !node.report).map((node) => node.name);
 
-/** @type {(nodes: import('./samples.js').NodeRow[]) => string[]} texts such as "us-1 (48% of the time)" */
-export const describeSlowNodes = (nodes) => nodes.flatMap(({name, report}) => {
+/** @type {(node: import('./samples.js').NodeRow) => number} */
+const getSlowness = ({report}) => (report?.status.withdrawal_cause ? 1 : 0) + (report?.status.late_share ?? 0);
+
+/** @type {(nodes: import('./samples.js').NodeRow[]) => string[]} texts such as "us-1 (48% of the time)", worst first */
+export const describeSlowNodes = (nodes) => nodes.toSorted((a, b) => getSlowness(b) - getSlowness(a)).flatMap(({name, report}) => {
   if (report?.status.withdrawal_cause) return `${name} (withdrawn: ${report.status.withdrawal_cause})`;
   return report?.status.slow ? `${name} (${Math.round(100 * (report.status.late_share ?? 0))}% of the time)` : [];
 });
 
 /**
- * A witness has no API. It has failed if nodes of its region answer, and none of them is connected to it.
+ * A witness has no API. It has failed if nodes of its region answer, and none of them is connected to it. A gateway never is.
  * @type {(report: ClusterReport) => string[]}
  */
 export const listFailedWitnesses = (report) => (report.witnesses ?? []).filter(({name, region}) => {
-  const statuses = listNodes(report, region).flatMap((node) => node.report?.status ?? []);
+  const statuses = listNodes(report, region).flatMap((node) => (node.gateway ? [] : node.report?.status ?? []));
   return statuses.length > 0 && statuses.every(({version}) => version && !Object.hasOwn(version.witness_wire_versions, name));
 }).map((witness) => witness.name);
 
@@ -67,6 +70,7 @@ export function getRegionState(report, region) {
   const [nodes, readyCount] = [listNodes(report, region), countReadyNodes(report, region)];
   if (report.nodes.some((node) => joiningStates.includes(node.report?.status.region_states?.[region] ?? ''))) return 'Joining';
   if (readyCount > 0 && isClosed(report, region)) return 'Closed after a restore';
+  if (readyCount > 0 && hasLostGateways(report, region)) return 'No gateway';
   if (readyCount > 0 && readyCount < nodes.length) return 'Degraded';
   const lifecycleStates = nodes.map((node) => node.report?.status.region_states?.[region]);
   if (readyCount > 0 && lifecycleStates.some((state) => state === 'stopping' || state === 'sealed')) return 'Retiring';

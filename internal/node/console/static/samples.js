@@ -5,7 +5,7 @@
 /** @typedef {{region: string, link: string, lag_seconds: number}} Peer */
 /** @typedef {{id: string, debits_per_second: number[]}} HotAccount */
 /** @typedef {{ready: boolean, closed: boolean, split_state?: string, regions: string[], region_states?: Record<string, string>, slow?: boolean, late_share?: number, withdrawal_cause?: string, replicas: Replica[], peers: Peer[], alarms: string[], hot_accounts?: HotAccount[], version?: {witness_wire_versions: Record<string, number>}}} NodeStatus */
-/** @typedef {{operation: string, outcome: string, cross_region: boolean, counts: number[]}} Series */
+/** @typedef {{operation: string, outcome: string, cross_region: boolean, always_cross_region?: boolean, counts: number[]}} Series */
 /** @typedef {{status: NodeStatus, uptime_seconds: number, latency_bounds: number[], requests?: Series[]}} NodeReport */
 /** @typedef {{name: string, region: string, gateway?: boolean, report?: NodeReport, error?: string}} NodeRow */
 /** @typedef {{shard_count: number, region: string, nodes: NodeRow[], witnesses?: NodeRow[], extension?: string}} ClusterReport */
@@ -17,7 +17,8 @@
  * The writes between two reports. All numbers but time are per second.
  * @typedef {object} Sample
  * @property {number} time in Unix milliseconds
- * @property {Map<string, Rates>} regionRates lacks a region in which no node answered
+ * @property {Map<string, Rates>} regionRates lacks a region in which no node answered, or none of its gateways
+ * @property {number} retryable failed with an error that the cluster has caused
  * @property {number} onTime confirmed within onTimeSeconds
  * @property {number} crossRegion confirmed or refused after waiting for another region
  * @property {number[]} localBuckets the latency histogram of confirmed writes that needed no other region
@@ -30,6 +31,7 @@ const writeOperations = new Set([
 ]);
 /** @type {Record<string, Outcome>} */
 const finalOutcomes = {ok: 'confirmed', refused: 'refused'};
+const retryableOutcomes = new Set(['overloaded', 'unavailable', 'timeout']);
 /** @type {Outcome[]} */
 export const outcomes = ['confirmed', 'refused', 'failed'];
 
@@ -39,11 +41,20 @@ export const listRegions = (report) => [...new Set(report.nodes.map((node) => no
 /** @type {(report: ClusterReport, region: string) => NodeRow[]} */
 export const listNodes = (report, region) => report.nodes.filter((node) => node.region === region);
 
+/**
+ * The requests of a region with gateways are counted there, so nothing counts those that fail while all of them are down.
+ * @type {(report: ClusterReport, region: string) => boolean}
+ */
+export function hasLostGateways(report, region) {
+  const gateways = listNodes(report, region).filter((node) => node.gateway);
+  return gateways.length > 0 && gateways.every((node) => !node.report);
+}
+
 /** @type {(values: number[]) => number} */
 export const computeSum = (values) => values.reduce((sum, value) => sum + value, 0);
 
 /** @type {(series: Series) => string} */
-const getSeriesKey = (series) => `${series.operation} ${series.outcome} ${series.cross_region}`;
+const getSeriesKey = (series) => `${series.operation} ${series.outcome} ${series.cross_region} ${series.always_cross_region}`;
 
 /**
  * A node that is missing from either report, or has restarted in between, contributes nothing.
@@ -51,10 +62,11 @@ const getSeriesKey = (series) => `${series.operation} ${series.outcome} ${series
  */
 export function computeSample(previous, current) {
   /** @type {Sample} */
-  const sample = {time: Date.now(), regionRates: new Map(), onTime: 0, crossRegion: 0, localBuckets: [], bounds: []};
+  const sample = {time: Date.now(), regionRates: new Map(), onTime: 0, crossRegion: 0, retryable: 0, localBuckets: [], bounds: []};
+  const unknownRegions = listRegions(current).filter((region) => hasLostGateways(current, region));
   for (const {name, region, report} of current.nodes) {
     const before = previous?.nodes.find((node) => node.name === name)?.report;
-    if (!report || !before || report.uptime_seconds <= before.uptime_seconds) continue;
+    if (!report || !before || report.uptime_seconds <= before.uptime_seconds || unknownRegions.includes(region)) continue;
     sample.bounds = report.latency_bounds;
     const rates = sample.regionRates.get(region) ?? {confirmed: 0, refused: 0, failed: 0};
     sample.regionRates.set(region, rates);
@@ -66,6 +78,7 @@ export function computeSample(previous, current) {
       series.counts.forEach((count, bucket) => {
         const rate = Math.max(0, count - (countsBefore.get(getSeriesKey(series))?.[bucket] ?? 0)) / seconds;
         rates[outcome] += rate;
+        if (retryableOutcomes.has(series.outcome)) sample.retryable += rate;
         if (series.cross_region && outcome !== 'failed') sample.crossRegion += rate;
         if (outcome !== 'confirmed') return;
         if (sample.bounds[bucket] <= onTimeSeconds) sample.onTime += rate;

@@ -29,13 +29,22 @@ export function renderRegionRates(report, samples) {
   }));
 }
 
-/** @type {(replicas: PlacedReplica[]) => HTMLElement} */
-function createGroupCell(replicas) {
-  const dots = replicas.map(({node, role, term, applied_index}) => {
-    const title = `${node}: ${role}, term ${term}, applied index ${applied_index}`;
-    return createElement('i', {class: `dot ${role}`, title, role: 'img', 'aria-label': title});
+/** @type {(className: string, title: string) => HTMLElement} */
+const createDot = (className, title) => createElement('i', {class: `dot ${className}`, title, role: 'img', 'aria-label': title});
+
+/**
+ * Only a node that answers lists its replicas. So a missing one has a name, and its position, only if the region has no other node for it.
+ * @type {(replicas: PlacedReplica[], nodes: import('./samples.js').NodeRow[]) => HTMLElement}
+ */
+function createGroupCell(replicas, nodes) {
+  const hosts = nodes.filter((node) => !node.gateway);
+  const silentNames = hosts.filter((node) => !node.report).map((node) => node.name);
+  const dots = hosts.flatMap(({name, report}) => {
+    const replica = replicas.find(({node}) => node === name);
+    if (replica) return createDot(replica.role, `${name}: ${replica.role}, term ${replica.term}, applied index ${replica.applied_index}`);
+    return hosts.length === replicaCount ? createDot('missing', `${name}: ${report ? 'not running' : 'no answer'}`) : [];
   });
-  while (dots.length < replicaCount) dots.push(createElement('i', {class: 'dot missing', role: 'img', 'aria-label': 'no answer'}));
+  while (dots.length < replicaCount) dots.push(createDot('missing', silentNames.length > 0 ? `missing; no answer from ${silentNames.join(', ')}` : 'not running'));
   const hasLeader = replicas.some((replica) => replica.role === 'leader');
   return createElement('td', {}, ...dots, createElement('span', {class: 'bad'}, hasLeader ? '' : ' no leader'));
 }
@@ -47,7 +56,7 @@ export function renderShards(report) {
   const rows = listGroups(report).map((name) => {
     const cells = groupsByRegion.map((groups) => groups.get(name) ?? []);
     const accountCount = Math.max(...cells.flat().map((replica) => Number(replica.account_count)));
-    return createElement('tr', {}, createElement('td', {}, name), ...cells.map(createGroupCell),
+    return createElement('tr', {}, createElement('td', {}, name), ...cells.map((replicas, index) => createGroupCell(replicas, listNodes(report, regions[index]))),
       createElement('td', {class: 'number'}, name === 'coordinator' ? '' : formatNumber(accountCount)));
   });
   const headings = ['Group', ...regions].map((text) => createElement('th', {}, text));
