@@ -1601,7 +1601,7 @@ type SegmentObjects struct {
 	IndexEntryCount uint64                 `protobuf:"varint,5,opt,name=index_entry_count,json=indexEntryCount,proto3" json:"index_entry_count,omitempty"`
 	// Set from cluster version 6. Without it, the filter keys may omit the payments of other regions (lookup.FilterCheck).
 	HasCompleteFilter bool `protobuf:"varint,6,opt,name=has_complete_filter,json=hasCompleteFilter,proto3" json:"has_complete_filter,omitempty"`
-	// Set from cluster version 7. The filter keys of payments hash the whole ID of the account, not only 24 bits.
+	// Set from cluster version 7. The filter keys of payments tell all accounts apart, not only by 24 bits of their IDs.
 	HasWideFilterKeys bool `protobuf:"varint,7,opt,name=has_wide_filter_keys,json=hasWideFilterKeys,proto3" json:"has_wide_filter_keys,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

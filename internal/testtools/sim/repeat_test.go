@@ -339,3 +339,22 @@ func TestRepeatThatCrossesDuringTheBackfillIsListed(t *testing.T) {
 		require.Equal(t, []string{"us.in eu.in"}, f.listDuplicates(region))
 	}
 }
+
+func TestRepeatAsksTheOwnersUntilTheFilterOfVersion5IsRebuilt(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, func(s *scenario) {
+		useRegions(2)(s)
+		s.cluster.ClusterVersion = version.V5
+	})
+	const deposit = `deposit {account_id: "us.payee" id: "@.%s" amount: 7}`
+	f.failStores(storeDown, regionEU)
+	f.restartReplicas() // That empties the caches.
+	f.operator.raiseClusterVersion()
+	f.runFor(3 * time.Second)
+	f.requireAnswer(regionEU, fmt.Sprintf(deposit, "connected"), "eu.connected")
+	f.changeIsolationOfEU(1)
+	f.requireMessageError(regionEU, fmt.Sprintf(deposit, "isolated"), codes.Unavailable)
+	f.failStores(storeHealthy, regionEU)
+	f.runFor(10 * time.Second)
+	f.requireAnswer(regionEU, fmt.Sprintf(deposit, "isolated"), "eu.isolated")
+}
