@@ -245,7 +245,9 @@ func (f *feedReader) readToEnd() {
 func (f *feedReader) verifyFeed() {
 	f.readToEnd()
 	f.s.counters["sim_feed_changes"] += uint64(len(f.changes))
-	if err := checker.CheckLocalOrder(f.s.cluster.Regions[f.region].Name, f.changes); err != nil && !f.s.hasRestoredRegion() {
+	// A part from below version.V7 keeps the position of its arrival.
+	isOrdered := !f.s.hasRestoredRegion() && f.s.counters["sim_upgrades"] == 0
+	if err := checker.CheckLocalOrder(f.s.cluster.Regions[f.region].Name, f.changes); err != nil && isOrdered {
 		failRun("the feed of region %d: %v", f.region, err)
 	}
 	if f.s.checker.RecordFeed(f.region, f.changes); f.books != nil {
