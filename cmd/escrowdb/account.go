@@ -45,7 +45,7 @@ func newAccountCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if options = append(options, client.WithRightsRegions(rightsRegions...)); frozen {
+			if options = append(options, client.WithRightsRegions(rightsRegions...), client.WithConsistencyToken(flags.consistencyToken)); frozen {
 				options = append(options, client.WithFrozen())
 			}
 			return flags.runWithClient(arguments[0], func(ledger *client.Client) error {

@@ -87,6 +87,24 @@ func TestWriteCommandsSelectRegionAndRequest(t *testing.T) {
 	}
 }
 
+func TestPrintedTokenCoversThePassedToken(t *testing.T) {
+	const passedToken, responseToken = "v2.c0000000a.r1.t0000000000000020", "v2.c0000000a.r0.t0000000000000010"
+	cluster := startScriptedCluster(t, func(_ string, node *clienttest.Node) {
+		node.HandleOperation = func(_ *pb.OperationBatch, operation *pb.Operation) *pb.Result {
+			if operation.GetGetPayment() != nil {
+				return &pb.Result{Response: &pb.Result_Payment{Payment: &pb.Payment{Status: client.Confirmed, ConsistencyToken: responseToken}}}
+			}
+			return clienttest.NewWriteResult(&pb.WriteResponse{Status: client.Confirmed, ConsistencyToken: responseToken})
+		}
+	})
+	for _, line := range []string{"account create us.a --currency USD", "deposit us.a 5", "hold void us.a us.h", "payment us.a us.p --json"} {
+		output, err := cluster.runCommand(t, line+" --consistency-token "+passedToken)
+		require.NoError(t, err, line)
+		require.Contains(t, output, passedToken, line)
+		require.Contains(t, output, responseToken, line)
+	}
+}
+
 func TestRefusalAndUnknownOutcomeFail(t *testing.T) {
 	cluster := startScriptedCluster(t, func(region string, node *clienttest.Node) {
 		node.HandleOperation = func(*pb.OperationBatch, *pb.Operation) *pb.Result {

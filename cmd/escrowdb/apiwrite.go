@@ -123,7 +123,7 @@ func (f *paymentFlags) runPayment(command *cobra.Command, accountID string, send
 	}
 	return f.runWithClient(cmp.Or(f.id, accountID), func(ledger *client.Client) error {
 		id := cmp.Or(f.id, ledger.MintID())
-		options = append(options, client.WithID(id))
+		options = append(options, client.WithID(id), client.WithConsistencyToken(f.consistencyToken))
 		if f.localOnly {
 			options = append(options, client.WithLocalOnly())
 		}

@@ -26,7 +26,7 @@ func newPaymentCommand() *cobra.Command {
 					}
 					return flags.printOutput(command.OutOrStdout(), apiJSON{&pb.ListRefundsResponse{Refunds: refunds}}, buildRefundTable(refunds))
 				}
-				var options []client.CallOption
+				options := []client.CallOption{client.WithConsistencyToken(flags.consistencyToken)}
 				if matchAnyRegion {
 					options = append(options, client.WithMatchAnyRegion())
 				}
