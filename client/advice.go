@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,16 @@ func (n *node) adoptAdvice(batch *pb.ResultBatch) {
 	if n.leaderVersion, n.settingsDigest = batch.GetLeaderVersion(), batch.GetSettingsDigest(); isStale {
 		n.client.leaderSource.Store(n)
 		n.client.staleLeaders.notify()
+	}
+}
+
+// probeIfNotServing is the only way to learn that the node serves again, if it gets no operations.
+func (n *node) probeIfNotServing(now time.Time) {
+	if !n.isAvailable() || !n.isNotServing.Load() {
+		n.recoveryProbeTime = time.Time{}
+	} else if n.recoveryProbeTime = cmp.Or(n.recoveryProbeTime, now.Add(replacementDelay)); !now.Before(n.recoveryProbeTime) {
+		n.recoveryProbeTime = now.Add(replacementDelay)
+		n.requestProbe()
 	}
 }
 

@@ -91,6 +91,7 @@ func (r *gatewayRoute) update(now time.Time) {
 		if !target.isGateway {
 			target.setSelected(needsReplicas)
 		}
+		target.probeIfNotServing(now)
 	}
 }
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -36,8 +35,8 @@ type gatewaySelector struct {
 
 type rankedGateway struct {
 	*node
-	// usableTime is when the gateway was last usable, or was selected. probeTime is when it is next probed, if it is not serving.
-	usableTime, probeTime time.Time
+	// usableTime is when the gateway was last usable, or was selected.
+	usableTime time.Time
 }
 
 func loadNodes(pointer *atomic.Pointer[[]*node]) []*node {
@@ -91,21 +90,10 @@ func (s *gatewaySelector) updateStreams(now time.Time) {
 				expectedCount++
 			}
 			gateway.setSelected(true)
-			gateway.probeIfNotServing(now)
 		}
 	}
 	if !slices.Equal(s.buffer, loadNodes(&s.selected)) {
 		s.selected.Store(new(slices.Clone(s.buffer)))
-	}
-}
-
-// probeIfNotServing is the only way to learn that the gateway serves again, since it gets no operations.
-func (g *rankedGateway) probeIfNotServing(now time.Time) {
-	if !g.isAvailable() || !g.isNotServing.Load() {
-		g.probeTime = time.Time{}
-	} else if g.probeTime = cmp.Or(g.probeTime, now.Add(replacementDelay)); !now.Before(g.probeTime) {
-		g.probeTime = now.Add(replacementDelay)
-		g.requestProbe()
 	}
 }
 

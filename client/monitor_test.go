@@ -9,7 +9,7 @@ import (
 
 func TestMonitorSleepsOnlyWhileNoAnswerIsAwaited(t *testing.T) {
 	for name, addWork := range map[string]func(c *Client){
-		"operation":  func(c *Client) { require.NoError(t, c.reserveCapacity(1)) },
+		"operation":  func(c *Client) { require.NoError(t, c.reserveCapacity(1, 1)) },
 		"unary call": func(c *Client) { c.getNodes()[0].watchUnaryCall(new(call), func() {}) },
 		"probe":      func(c *Client) { c.getNodes()[0].requestProbe() },
 	} {

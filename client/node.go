@@ -46,7 +46,9 @@ type node struct {
 	isDirect  atomic.Bool
 	hasWork   signal
 	nodeAdvice
-	lastPoll atomic.Pointer[readinessPoll]
+	// recoveryProbeTime is when the node is next probed, if it is not serving. It belongs to the monitor.
+	recoveryProbeTime time.Time
+	lastPoll          atomic.Pointer[readinessPoll]
 	// failure is why the node takes no operations, or nil. It changes under mutex.
 	failure                                    atomic.Pointer[attemptError]
 	unselected, notConnected, silent, timedOut *attemptError
@@ -190,7 +192,6 @@ func (n *node) takeAnswered(results []*pb.Result, buffer []*operation) []*operat
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.endSilence()
-	n.stopReconnectLocked()
 	if n.isProbeActive = false; n.roundTrip == 0 {
 		n.roundTrip = min(time.Since(n.streamStart), maxRoundTrip)
 	} else if len(results) == 0 && n.isGateway {
@@ -201,6 +202,7 @@ func (n *node) takeAnswered(results []*pb.Result, buffer []*operation) []*operat
 		n.client.retries.nodeRecovered.notify()
 		n.client.reportStaleLeaders()
 	}
+	n.updateReconnectLocked()
 	if !n.unsent.isEmpty() {
 		n.hasWork.notify()
 	}

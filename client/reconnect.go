@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -11,9 +12,11 @@ import (
 // reconnectMemory is how long a replaced channel delays the next replacement.
 const reconnectMemory = 4 * connectTimeout
 
-// reconnectState leaves a silent node behind a load balancer, where the client has no other node to move its work to. A second channel to the
-// same address replaces the first only once it has answered a probe, so a silent node without a load balancer gets no operation twice. It is
-// guarded by node.mutex.
+var errNotServing = errors.New("the node is not serving")
+
+// reconnectState leaves a node that is silent or not serving behind a load balancer, where the client has no other node to move its work to. A
+// second channel to the same address replaces the first only once a serving node has answered its probe, so a silent node without a load
+// balancer gets no operation twice. It is guarded by node.mutex.
 type reconnectState struct {
 	// cancelReconnect is nil unless a second channel is being sought.
 	cancelReconnect context.CancelFunc
@@ -27,7 +30,22 @@ func (n *node) startReconnectLocked(timeout time.Duration) {
 	if time.Since(n.reconnectTime) > reconnectMemory {
 		n.reconnectDelay = 0
 	}
-	if n.cancelReconnect != nil || n.isDirect.Load() || n.silence < timeout+n.reconnectDelay || n.client.hasResponsiveNode() {
+	if n.silence >= timeout+n.reconnectDelay && !n.client.hasResponsiveNode() {
+		n.seekChannelLocked(timeout)
+	}
+}
+
+// updateReconnectLocked follows each message of the stream.
+func (n *node) updateReconnectLocked() {
+	if n.isNotServing.Load() && !n.client.hasUsableNode() {
+		n.seekChannelLocked(n.client.options.SilenceTimeout + 2*n.roundTrip)
+	} else {
+		n.stopReconnectLocked()
+	}
+}
+
+func (n *node) seekChannelLocked(timeout time.Duration) {
+	if n.cancelReconnect != nil || n.isDirect.Load() {
 		return
 	}
 	ctx, cancel := context.WithCancel(n.client.lifetime)
@@ -42,24 +60,28 @@ func (n *node) stopReconnectLocked() {
 	}
 }
 
-// reconnect probes new channels until ctx ends. The load balancer may give one of them the silent node again.
+// reconnect probes new channels until ctx ends. The load balancer may give one of them the same node again.
 func (n *node) reconnect(ctx context.Context, timeout time.Duration) {
 	for probeTimeout := timeout; ctx.Err() == nil; probeTimeout = min(2*probeTimeout, connectTimeout) {
 		next, err := n.connection.newChannel()
 		if err != nil {
 			return
 		}
-		if n.probeChannel(ctx, next, probeTimeout) == nil && n.commitReconnect(ctx, timeout) {
+		if err = n.probeChannel(ctx, next, probeTimeout); err == nil && n.commitReconnect(ctx, timeout) {
 			n.abandonWork(n.silent)
 			n.connection.replaceChannel(next)
 			return
 		}
 		_ = next.close() // It fails only if the channel is closed already.
-		timing.WaitFor(ctx, drawBackoff(int(probeTimeout/timeout), maxBackoff))
+		backoffLimit := maxBackoff
+		if errors.Is(err, errNotServing) { // The whole region may be without a leader, and handshakes would slow its election.
+			backoffLimit = replacementDelay
+		}
+		timing.WaitFor(ctx, drawBackoff(int(probeTimeout/timeout), backoffLimit))
 	}
 }
 
-// commitReconnect reports whether the node is still silent.
+// commitReconnect reports whether the node is still silent or not serving.
 func (n *node) commitReconnect(ctx context.Context, timeout time.Duration) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -87,8 +109,12 @@ func (n *node) probeChannel(ctx context.Context, target *channel, timeout time.D
 		return err
 	}
 	_ = stream.SendMsg(encodedBatch{}) // Recv returns the status.
-	if _, err := stream.Recv(); err != nil {
+	answer, err := stream.Recv()
+	if err != nil {
 		return err
+	}
+	if answer.GetNotServing() {
+		return errNotServing
 	}
 	if !stopCancellation() {
 		return ctx.Err()

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -128,8 +130,9 @@ func (c *Client) recordAndDispatch(operations []*operation, requests []*pb.Opera
 
 // recordState belongs to a write whose request is in the record.
 type recordState struct {
-	request         []byte
-	hasLocalOutcome bool
+	request []byte
+	// hasLocalOutcome is also set while that is being requested.
+	hasLocalOutcome atomic.Bool
 }
 
 // recordAndComplete completes a write when the record has its answer, which is result, or else the final error failure.
@@ -155,14 +158,15 @@ func (c *Client) recordAndComplete(pending *operation, result *pb.Result, failur
 	}
 }
 
-// recordLocalOutcome repeats, once and without its durability, a write that no second region has acknowledged. Later payments can spend
-// its credits, and their replay then needs its answer.
+// recordLocalOutcome repeats, without its durability, a write that no second region has acknowledged. Later payments can spend its credits,
+// and their replay then needs its answer. The repeat is exempt from MaxPendingOperations, which such writes can fill.
 func (c *Client) recordLocalOutcome(pending *operation) {
-	request := new(pb.Operation)
-	if pending.record == nil || pending.record.hasLocalOutcome || request.UnmarshalVT(pending.body) != nil {
+	request, record := new(pb.Operation), pending.record
+	if record == nil || record.hasLocalOutcome.Swap(true) || request.UnmarshalVT(pending.body) != nil {
 		return
 	}
-	pending.record.hasLocalOutcome = true
 	request.SetDurability(OneRegion)
-	c.Submit(context.Background(), []*pb.Operation{request}, SubmitOptions{}, func(int, *pb.Result, error) {})
+	c.submitOperations(context.Background(), []*pb.Operation{request}, SubmitOptions{}, math.MaxInt64, func(_ int, _ *pb.Result, err error) {
+		record.hasLocalOutcome.Store(err == nil)
+	})
 }

@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -102,17 +104,33 @@ func TestRecordGetsNoWriteAfterClose(t *testing.T) {
 }
 
 func TestRecordGetsTheLocalOutcomeOfAnUnreplicatedWrite(t *testing.T) {
-	record := new(memoryRecord)
-	ledger := openClient(t, client.Options{Record: record}, &clienttest.Node{Name: "us-1", HandleOperation: func(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result {
-		if operation.GetDurability() == client.OneRegion {
-			return clienttest.Confirm(batch, operation)
-		}
-		result := clienttest.NewErrorResult(codes.Unavailable, "no second region")
-		result.GetError().Details = &pb.ErrorDetails{Cause: pb.ErrorCause_not_replicated}
-		return result
-	}})
-	request := &pb.DepositRequest{AccountId: "us.a", Id: "us.k", Amount: 5, Durability: client.TwoRegions}
-	ledger.Submit(t.Context(), []*pb.Operation{{Request: &pb.Operation_Deposit{Deposit: request}}}, client.SubmitOptions{}, func(int, *pb.Result, error) {})
-	waitUntil(t, func() bool { return len(record.listLines()) == 3 })
-	require.JSONEq(t, formatDepositLine(`{"id": "us.k", "status": "confirmed"}`), record.listLines()[2])
+	for _, trigger := range []string{"not_replicated", "timeout", "cancellation"} {
+		t.Run(trigger, func(t *testing.T) {
+			record, options := new(memoryRecord), client.SubmitOptions{Timeout: 2 * testTimeout}
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			node := &clienttest.Node{Name: "us-1", HandleOperation: func(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result {
+				switch {
+				case operation.GetDurability() == client.OneRegion:
+					return clienttest.Confirm(batch, operation)
+				case trigger == "not_replicated":
+					result := clienttest.NewErrorResult(codes.Unavailable, "no second region")
+					result.GetError().Details = &pb.ErrorDetails{Cause: pb.ErrorCause_not_replicated}
+					return result
+				case trigger == "cancellation":
+					cancel()
+				}
+				return nil
+			}}
+			// The write itself fills MaxPendingOperations.
+			ledger := openClient(t, client.Options{Record: record, MaxPendingOperations: 1}, node)
+			if waitUntil(t, func() bool { return node.GetProbeCount() > 0 }); trigger == "timeout" {
+				options.Timeout = time.Second
+			}
+			request := &pb.DepositRequest{AccountId: "us.a", Id: "us.k", Amount: 5, Durability: client.TwoRegions}
+			ledger.Submit(ctx, []*pb.Operation{{Request: &pb.Operation_Deposit{Deposit: request}}}, options, func(int, *pb.Result, error) {})
+			waitUntil(t, func() bool { return len(record.listLines()) == 3 })
+			require.JSONEq(t, formatDepositLine(`{"id": "us.k", "status": "confirmed"}`), record.listLines()[2])
+		})
+	}
 }

@@ -77,7 +77,7 @@ func (n *node) openStream(ctx context.Context, target *channel) (pb.Ledger_Execu
 		return probed.stream, nil
 	}
 	ctx = metadata.AppendToOutgoingContext(ctx,
-		"batch-interval", n.client.options.BatchInterval.String(), "accept-pace", strconv.FormatBool(n.client.acceptsPace))
+		"batch-interval", n.client.options.BatchInterval.String(), "accept-pace", strconv.FormatBool(n.client.acceptsPace), "accept-not-serving", "true")
 	return pb.NewLedgerClient(target).Execute(ctx, grpc.ForceCodecV2(streamCodec{}))
 }
 

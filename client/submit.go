@@ -81,6 +81,7 @@ type operation struct {
 	needsTwoRegions  bool
 	matchesAnyRegion bool
 	hasMintedID      bool
+	wasSent          bool
 	readKind         timing.ReadKind
 	// dueTime is the deadline of the current attempt or, in the retry queue, when to start the next.
 	dueTime time.Time
@@ -103,12 +104,20 @@ func (c *Client) Submit(
 	ctx context.Context, operations []*pb.Operation, options SubmitOptions,
 	done func(index int, result *pb.Result, err error),
 ) {
+	c.submitOperations(ctx, operations, options, int64(c.options.MaxPendingOperations), done)
+}
+
+// submitOperations is Submit with the limit maxPendingCount on the pending operations.
+func (c *Client) submitOperations(
+	ctx context.Context, operations []*pb.Operation, options SubmitOptions, maxPendingCount int64,
+	done func(index int, result *pb.Result, err error),
+) {
 	c = c.getCurrent()
 	now := time.Now()
 	shared, err := c.newCall(ctx, options, now)
 	shared.done = done
 	if err == nil {
-		err = c.reserveCapacity(len(operations))
+		err = c.reserveCapacity(len(operations), maxPendingCount)
 	}
 	if err != nil {
 		for index := range operations {
@@ -175,8 +184,8 @@ func findRepeatedMessages(states []operation) (repeatedIndexes map[int]int) {
 	return repeatedIndexes
 }
 
-func (c *Client) reserveCapacity(count int) error {
-	if c.pendingCount.Add(int64(count)) > int64(c.options.MaxPendingOperations) {
+func (c *Client) reserveCapacity(count int, maxPendingCount int64) error {
+	if c.pendingCount.Add(int64(count)) > maxPendingCount {
 		c.pendingCount.Add(-int64(count))
 		return fmt.Errorf("%w: MaxPendingOperations is %d", ErrQueueFull, c.options.MaxPendingOperations)
 	}
@@ -268,7 +277,7 @@ func (c *Client) dispatchOperations(operations []*operation, now time.Time) {
 // handleResult completes an operation with a node's answer, or schedules its retry.
 func (c *Client) handleResult(pending *operation, source *node, result *pb.Result) {
 	if failure := source.getFailure(result); failure != nil {
-		if failure.details.GetCause() == pb.ErrorCause_not_replicated {
+		if pending.needsTwoRegions && failure.details.GetCause() == pb.ErrorCause_not_replicated {
 			c.recordLocalOutcome(pending)
 		}
 		if failure.isRetryable() && failure.details.GetCause() != pb.ErrorCause_awaiting_replay {
@@ -313,6 +322,9 @@ func (c *Client) rejectOperation(pending *operation, failure *attemptError) {
 
 // abandonOperation completes an operation that has no final answer.
 func (c *Client) abandonOperation(pending *operation, cause error) {
+	if pending.needsTwoRegions && pending.wasSent && (errors.Is(cause, context.DeadlineExceeded) || errors.Is(cause, context.Canceled)) {
+		c.recordLocalOutcome(pending) // The call can end before the node reports not_replicated.
+	}
 	c.completeOperation(pending, nil, newNoAnswerError(pending.writeID, withLastAttempt(cause, c.explainDelay(pending.lastError))))
 }
 

@@ -10,7 +10,7 @@ import (
 // recordSendDelays requires the lock of the node that owns the operations of attempts.
 func recordSendDelays(attempts []attempt, now time.Time) {
 	for _, sent := range attempts {
-		sent.operation.sendDelay = now.Sub(sent.operation.call.startTime)
+		sent.operation.sendDelay, sent.operation.wasSent = now.Sub(sent.operation.call.startTime), true
 	}
 }
 

@@ -175,6 +175,7 @@ func callUnary[Request proto.Message, Response any](
 		if lastError.code == codes.Unavailable {
 			lastUnavailableError = lastError
 			c.failover.reportFailure()
+			target.requestProbe() // Only the stream tells that the node is not serving.
 		}
 		failureCount++
 		timing.WaitFor(ctx, max(lastError.retryDelay, computeBackoff(failureCount, lastError.code)))

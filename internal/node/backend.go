@@ -31,6 +31,7 @@ type backend struct {
 	unavailableReason atomic.Pointer[string]
 	stalls            server.StallLog
 	leaderVersion     atomic.Uint32
+	canServe          atomic.Bool
 	clockLag          atomic.Int64
 	// hasCurrentConfiguration outlasts a host, since the reloader keeps the configuration.
 	hasCurrentConfiguration atomic.Bool
@@ -58,6 +59,9 @@ type submission struct {
 
 // GetLeaderVersion implements server.LeaderTracker.
 func (b *backend) GetLeaderVersion() uint32 { return b.leaderVersion.Load() }
+
+// CanServe implements server.LeaderTracker.
+func (b *backend) CanServe() bool { return b.canServe.Load() }
 
 var _ server.LeaderTracker = (*backend)(nil)
 

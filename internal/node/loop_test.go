@@ -53,6 +53,7 @@ func (*fakeHost) Tick()                                {}
 func (*fakeHost) Flush() error                         { return nil }
 func (h *fakeHost) BeginShutdown()                     { h.follower = true }
 func (h *fakeHost) GetLeaderVersion() uint32           { return 0 }
+func (h *fakeHost) CanServe() bool                     { return true }
 func (h *fakeHost) IsLeading() bool                    { return !h.follower }
 
 func (*fakeHost) UpdateAdmission(time.Duration) (int, time.Duration) { return 0, 0 }

@@ -8598,7 +8598,8 @@ type ResultBatch struct {
 	BatchIntervalUs uint32 `protobuf:"varint,2,opt,name=batch_interval_us,json=batchIntervalUs,proto3" json:"batch_interval_us,omitempty"`
 	// The node is a loaded leader, and this stream has a small share of its clients' operations. They should go to a gateway, if there is one.
 	PrefersGateways bool `protobuf:"varint,4,opt,name=prefers_gateways,json=prefersGateways,proto3" json:"prefers_gateways,omitempty"`
-	// The node is a gateway that drains, or knows no leader. New operations should go to another node.
+	// The node is a gateway that drains, or knows no leader. New operations should go to another node, until the answer to a probe lacks this.
+	// With the header `Accept-Not-Serving: true`, a node with replicas sets it too, also while its storage does not work.
 	NotServing bool `protobuf:"varint,5,opt,name=not_serving,json=notServing,proto3" json:"not_serving,omitempty"`
 	// How busy the node's CPU is, from 0 to 100, and how many Execute streams it has.
 	LoadPercent uint32 `protobuf:"varint,6,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`

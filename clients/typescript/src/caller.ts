@@ -3,7 +3,7 @@ import { status } from "@grpc/grpc-js";
 import { AttemptError, drawBackoff } from "./attempt-error.js";
 import type { UnaryResponse } from "./channel.js";
 import { Deadline } from "./deadline.js";
-import { encodeRequest, validateMessage } from "./encoding.js";
+import { copyMessage, encodeRequest } from "./encoding.js";
 import { ConflictError, InvalidRequestError, RecordError, RefusedError, UnavailableError, UnknownOutcomeError, type EscrowError } from "./errors.js";
 import type { Failover } from "./failover.js";
 import { Consistency, Durability, ErrorCause, Ledger, OperationSchema, Status } from "./generated/escrowdb/v1/ledger_pb.js";
@@ -49,6 +49,7 @@ class Call extends Deadline {
   accountId = "";
   /** A node of the previous release would ignore `matchAnyRegion` or the operation's own token, and give a wrong answer. */
   needsVersion6 = false;
+  hasRequestedLocalOutcome = false;
   failureCount = 0;
   lastFailure: AttemptError | undefined;
 
@@ -73,10 +74,6 @@ function getAccountId(request: object): string {
   return accountId ?? legs?.[0]?.from ?? id ?? "";
 }
 
-function decodeWrite(body: Uint8Array): WriteFields {
-  return fromBinary(OperationSchema, body).request.value as WriteFields;
-}
-
 /** Runs calls to their outcome, by the rules of docs/clients.md. */
 export class Caller {
   readonly token = new TokenSet();
@@ -94,18 +91,16 @@ export class Caller {
     await this.recorder?.lastWrite;
   }
 
-  executeWrite(name: OperationName, request: WriteFields, options: CallOptions): Promise<WriteResponse> {
+  executeWrite(name: OperationName, fields: WriteFields, options: CallOptions): Promise<WriteResponse> {
     return this.#runCall(options, async (call) => {
-      validateMessage(OperationSchema.field[name].message as DescMessage, request);
+      // The caller may change its object during a wait.
+      const request: WriteFields = copyMessage(OperationSchema.field[name].message as DescMessage, fields);
       if (request.id === "" || (request.id === undefined && name === "createAccount")) {
         throw new InvalidRequestError(`id is empty, expected <region>.<name>${name === "createAccount" ? "" : "; omit the field for a new ID"}`);
       }
       const relatedId = request.holdId ?? request.paymentId;
       let id = request.id ?? (relatedId && mintFollowUpId(relatedId));
-      if (!id && !this.failover.canMintId) {
-        request = decodeWrite(encodeOperation(name, request)); // The caller may change its object during the wait.
-        await this.#waitUntilIdCanBeMinted(call);
-      }
+      if (!id && !this.failover.canMintId) await this.#waitUntilIdCanBeMinted(call);
       call.writeId = id ||= mintId(this.failover.current.regionName);
       call.accountId = getAccountId(request);
       call.needsVersion6 = request.matchAnyRegion === true;
@@ -146,7 +141,7 @@ export class Caller {
 
   callUnary(method: DescMethod, request: object, options: CallOptions, pin: RegionPin): Promise<Message> {
     return this.#runCall(options, async (call) => {
-      const body = encodeRequest(method.input, request as Record<string, unknown>);
+      const body = encodeRequest(method.input, request);
       const token = options.consistencyToken === undefined ? this.token.formatSummary() : mergeTokens(options.consistencyToken);
       const headers: Record<string, string> = token === "" ? {} : { "consistency-token": token };
       const outcome = await this.#retryAttempts<UnaryResponse>(call, pin, (node, done) => {
@@ -198,16 +193,18 @@ export class Caller {
       const cause = await this.#writeRecordLine(call, recordedRequest, null);
       if (cause) throw new RecordError(`cannot write the record: ${cause.message}`, { cause });
     }
-    let needsLocalOutcome = recordedRequest !== undefined;
+    const needsLocalOutcome = needsTwoRegions && recordedRequest !== undefined;
+    let hasStartedAttempt = false;
     const outcome = await this.#retryAttempts<Result>(call, {}, (node, done) => {
       const handleOutcome = (result: Result | AttemptError): void => {
         done(result);
-        if (needsLocalOutcome && result instanceof AttemptError && result.details?.cause === ErrorCause.not_replicated) {
-          needsLocalOutcome = false;
-          this.#recordLocalOutcome(body);
-        }
+        if (needsLocalOutcome && result instanceof AttemptError && result.details?.cause === ErrorCause.not_replicated) this.#recordLocalOutcome(call, body);
       };
+      hasStartedAttempt = true;
       return node.startOperation({ body, token: "", isRead: false, deadline: call.time, done: handleOutcome });
+    }).catch((expiryError: unknown) => {
+      if (needsLocalOutcome && hasStartedAttempt) this.#recordLocalOutcome(call, body); // The call can end before the node reports not_replicated.
+      throw expiryError;
     });
     if (outcome instanceof AttemptError) {
       const mayBeExecuted = outcome.code === status.FAILED_PRECONDITION || (outcome.isUnauthorized && call.failureCount > 0);
@@ -234,11 +231,12 @@ export class Caller {
   }
 
   /** Later payments can spend the credits of a write that no second region has, and their replay then needs its answer. */
-  #recordLocalOutcome(body: Uint8Array): void {
+  #recordLocalOutcome(call: Call, body: Uint8Array): void {
+    if (call.hasRequestedLocalOutcome || this.#closing.signal.aborted) return;
+    call.hasRequestedLocalOutcome = true;
     const operation = fromBinary(OperationSchema, body);
     (operation.request.value as WriteFields).durability = Durability.one_region;
-    // If this fails too, the record has the write as unanswered, and its caller has an unknown outcome.
-    this.#runCall({}, (call) => this.#sendWrite(call, toBinary(OperationSchema, operation), false)).catch(() => undefined);
+    this.#runCall({}, (repeat) => this.#sendWrite(repeat, toBinary(OperationSchema, operation), false)).catch(() => (call.hasRequestedLocalOutcome = false));
   }
 
   /** Returns the answer or the final failure of an attempt. Throws at the call's expiry. */

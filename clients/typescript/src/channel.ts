@@ -72,7 +72,7 @@ export class Channel {
   }
 
   openStream(): ClientDuplexStream<Uint8Array, ResultBatch> {
-    const metadata = this.#newMetadata({ "accept-pace": "true", "batch-interval": "1ms" });
+    const metadata = this.#newMetadata({ "accept-pace": "true", "accept-not-serving": "true", "batch-interval": "1ms" });
     return this.#client.makeBidiStreamRequest(getPath(Ledger.method.execute), toBuffer, (data) => fromBinary(ResultBatchSchema, data), metadata);
   }
 

@@ -1,5 +1,6 @@
 import type { DescMethod, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import { Caller, type RegionPin } from "./caller.js";
+import { copyMessage } from "./encoding.js";
 import { validateEndpoints, type Endpoints } from "./endpoints.js";
 import { UnavailableError } from "./errors.js";
 import { Failover } from "./failover.js";
@@ -264,7 +265,7 @@ export class Client {
    * `nextCursor` atomically with its effects. If an error has `details.rewind`, discard the changes after its `time`, and follow its `cursor`.
    */
   async *followChanges(request: RequestOf<"listChanges"> = {}, options: CallOptions = {}): AsyncGenerator<api.ListChangesResponse> {
-    for (let next: Record<string, unknown> = { ...request }; ; ) {
+    for (let next = copyMessage(methods.listChanges.input, request); ; ) {
       const page = await this.listChanges(next, options);
       // While a region waits for missing history, hasMore is set and the cursor may stay the same.
       const isAtEnd = !page.hasMore || page.nextCursor === next.cursor;
@@ -289,7 +290,7 @@ export class Client {
     options: CallOptions,
     pin: RegionPin,
   ): AsyncGenerator<MessageShape<Method["output"]>> {
-    for (let next: object = { pageSize: MAX_PAGE_SIZE, ...request }; ; ) {
+    for (let next: object = { pageSize: MAX_PAGE_SIZE, ...copyMessage(method.input, request) }; ; ) {
       const page = await this.#callUnary(method, next, options, pin);
       const { nextPageToken } = page as { nextPageToken?: string };
       yield page;

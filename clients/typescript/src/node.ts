@@ -11,14 +11,14 @@ import type { Settings } from "./options.js";
 const TICK_MS = 20;
 /** How long a new stream counts as working before its first answer. A shorter time would add handshakes to a gateway's queue of them. */
 const CONNECT_GRACE_MS = 1000;
-/** How long a connection may give no answer, at its start or past the silence timeout, before it is replaced. */
+/** How long a connection may give no answer, at its start or past the silence timeout, or a load balancer's may be not serving, before it is replaced. */
 const CONNECT_TIMEOUT_MS = 3000;
 /** A resolver asks up to three name servers twice, and waits 5 s for each. */
 const LOOKUP_TIMEOUT_MS = 30_000;
 const MAX_RECONNECT_DELAY_MS = 1000;
 /** A measured round trip may include a stall. */
 const MAX_ROUND_TRIP_MS = 500;
-/** A gateway sends nothing unasked, so one that is not serving gets a probe this often. */
+/** A node sends nothing unasked, so one that is not serving gets a probe this often. */
 const RECOVERY_PROBE_INTERVAL_MS = 500;
 const MAX_BATCH_INTERVAL_MS = 20;
 /** On a gateway, a read waits up to this many batch intervals for a write with which it can share a message. */
@@ -34,6 +34,8 @@ export interface NodeOwner extends ChannelSettings {
   /** Runs when the `settingsDigest` of the node's messages changes. */
   handleNewSettings(node: Node): void;
   canMoveWork(): boolean;
+  /** Reports whether a status has named the node's address, which is then no load balancer's. */
+  isDirect(node: Node): boolean;
 }
 
 interface UnaryAttempt {
@@ -67,6 +69,8 @@ export class Node {
   #silenceMs = 0;
   /** When the unanswered probe was sent. */
   #probeTime: number | undefined;
+  /** Since when every message of this stream has had `notServing`. */
+  #notServingTime: number | undefined;
   #lastSendTime = -Infinity;
   /** The start of the current batch interval. On a gateway, it precedes `#lastSendTime` by the unused part of a burst. */
   #intervalStartTime = -Infinity;
@@ -125,7 +129,7 @@ export class Node {
     this.#sendDueTime = Infinity;
     clearTimeout(this.#reconnectTimer);
     clearTimeout(this.#recoveryProbeTimer);
-    this.#connection = this.#ticker = this.#reconnectTimer = this.#probeTime = this.#minRoundTripMs = undefined;
+    this.#connection = this.#ticker = this.#reconnectTimer = this.#probeTime = this.#minRoundTripMs = this.#notServingTime = undefined;
     this.failure = failure;
     // Whatever code has ended the stream, the node may have executed the attempts.
     this.#failWork(new AttemptError(failure.nodeName, status.UNAVAILABLE, failure.message));
@@ -158,7 +162,10 @@ export class Node {
   startUnaryCall(request: UnaryRequest, timeoutMs: number, done: (outcome: UnaryResponse | AttemptError) => void): () => void {
     const requestTimeoutMs = Math.max(1, Math.floor(Math.min(timeoutMs, MAX_REQUEST_TIMEOUT_MS)));
     const finish = (outcome: UnaryResponse | AttemptError): void => {
-      if (this.#unaryAttempts.delete(attempt)) done(outcome);
+      if (!this.#unaryAttempts.delete(attempt)) return;
+      // Only the stream tells that the node is not serving.
+      if (outcome instanceof AttemptError && outcome.code === status.UNAVAILABLE) this.#sendProbe();
+      done(outcome);
     };
     const attempt: UnaryAttempt = {
       dueTime: performance.now() + requestTimeoutMs + RESULT_GRACE_MS,
@@ -227,6 +234,11 @@ export class Node {
     if (batch.notServing) this.#recoveryProbeTimer = setTimeout(() => this.#sendProbe(), RECOVERY_PROBE_INTERVAL_MS);
     if (hasChanged) this.owner.handleNodeChange(this);
     if (previous.settingsDigest !== 0 && batch.settingsDigest !== previous.settingsDigest) this.owner.handleNewSettings(this);
+    this.#notServingTime = batch.notServing ? (this.#notServingTime ?? performance.now()) : undefined;
+    // A load balancer may have given this node all connections before its health check noticed the failure.
+    if (this.#notServingTime !== undefined && performance.now() - this.#notServingTime >= CONNECT_TIMEOUT_MS && !this.owner.isDirect(this)) {
+      this.resetConnection(new AttemptError(this.endpoint.name, status.UNAVAILABLE, "the node is not serving"));
+    }
   }
 
   /** Waits for the end of this turn of the event loop, so that its calls share a message, and for the pace that the node asks for. */

@@ -124,6 +124,10 @@ export class Region implements NodeOwner {
     return this.owner.current !== this || this.#selected.some((node) => node.isResponsive);
   }
 
+  isDirect(node: Node): boolean {
+    return this.#listed.has(node);
+  }
+
   handleNodeChange(node: Node): void {
     if (node.isSilent) this.#demoteNode(node);
     this.#selectNodes();

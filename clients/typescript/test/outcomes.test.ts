@@ -85,12 +85,64 @@ test("a request that the encoder would change is not sent", async (context) => {
     [{ durability: "two_regions" }, /enum Durability/],
     [{ reference: "\ud83d" }, /well-formed/],
     [{ metadata: new Map([["a", "b"]]) }, /plain object/],
+    [{ metadata: Object.create({ a: "b" }) as object }, /metadata is .*plain object/],
     [{ id: "" }, /id is empty/],
   ] as [object, RegExp][]) {
     await assert.rejects(client.transfer({ ...DEPOSIT, ...fields }), { name: "InvalidRequestError", message });
   }
   await assert.rejects(client.deposit(DEPOSIT, { timeoutMs: Infinity }), InvalidRequestError);
   assert.deepEqual(node.batches, []);
+});
+
+test("a time that is no Timestamp is not sent", async (context) => {
+  class Instant {
+    readonly #ms = Date.now();
+    getMs(): number {
+      return this.#ms;
+    }
+  }
+  const client = await openClient(context, { us: [new ScriptedNode()] }, { timeoutMs: 1000 });
+  for (const time of [new Date(), new Instant(), [], Promise.resolve({ seconds: 1n })] as object[]) {
+    await assert.rejects(client.getBalance({ accountId: "us.a", time }), { name: "InvalidRequestError", message: /^time is .*Timestamp/ });
+    await assert.rejects(client.followChanges({ startTime: time }).next(), { name: "InvalidRequestError", message: /^startTime is / });
+    await assert.rejects(client.iterateAccounts({ time }).next(), { name: "InvalidRequestError", message: /^time is / });
+  }
+  await assert.rejects(client.replayWrites({ writes: [{ request: { deposit: DEPOSIT } as object }] }), /Operation has no field deposit/);
+});
+
+test("getters and inherited fields are sent", async (context) => {
+  class Capture {
+    readonly accountId = "us.a";
+    readonly #name = "k";
+    get id(): string {
+      return `us.${this.#name}`;
+    }
+    get keepOpen(): boolean {
+      return this.#name.length > 0;
+    }
+  }
+  const node = new ScriptedNode();
+  const client = await openClient(context, { us: [node] });
+  await client.captureHold(new Capture());
+  await client.deposit(Object.create({ ...DEPOSIT, matchAnyRegion: true }) as object);
+  const [capture, deposit] = node.batches.flatMap((batch) => batch.operations.map(({ request }) => request.value as Record<string, unknown>));
+  assert.deepEqual([capture?.id, capture?.keepOpen, deposit?.amount, deposit?.matchAnyRegion], ["us.k", true, 5n, true]);
+  await assert.rejects(client.followChanges(Object.create({ partition: 1 }) as object, { timeoutMs: 1000 }).next(), /partition is the number 1/);
+  await assert.rejects(client.iterateEntries(Object.create({ accountId: 1 }) as object, { timeoutMs: 1000 }).next(), /accountId is the number 1/);
+});
+
+test("a write that ends before not_replicated gets its local outcome recorded", async (context) => {
+  const [node, lines, controller] = [new ScriptedNode(), [] as string[], new AbortController()];
+  const record = new Writable({ write: (line: Buffer, _, done) => done(void lines.push(line.toString())) });
+  const client = await openClient(context, { us: [node] }, { record });
+  node.handleOperation = () => {
+    controller.abort();
+    node.handleOperation = confirmWrite;
+    return undefined;
+  };
+  await assert.rejects(client.deposit({ ...DEPOSIT, durability: Durability.two_regions }, { signal: controller.signal }), UnknownOutcomeError);
+  await waitUntil(() => lines.length === 3);
+  assert.match(lines[2] ?? "", /"amount":"5"}},"answer":.*confirmed/);
 });
 
 test("a confirmation that the record lacks is an unknown outcome", async (context) => {

@@ -16,9 +16,23 @@ import (
 // GetCounters returns a copy of the event counts since the Host was created.
 func (h *Host) GetCounters() map[string]uint64 { return maps.Clone(h.Counters) }
 
+func (h *Host) isOperational() bool {
+	return h.startup.running && h.startup.isLoaded && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping && !h.verifier.isDiskSuspect() &&
+		!h.isDraining() && !h.Lifecycles.IsRetired(h.Region)
+}
+
+// CanServe reports whether the node is operational, and knows the leader of at least one group.
+func (h *Host) CanServe() bool {
+	for group := range h.Placement[h.Region] {
+		if h.HasLeader(group) {
+			return h.isOperational()
+		}
+	}
+	return false
+}
+
 func (h *Host) getStatus() *pb.NodeStatus {
-	isOperational := h.startup.running && h.startup.isLoaded && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping && !h.verifier.isDiskSuspect() && !h.isDraining()
-	isOperational = isOperational && !h.Lifecycles.IsRetired(h.Region)
+	isOperational := h.isOperational()
 	status := &pb.NodeStatus{
 		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.Region].Name,
 		Ready:    isOperational,

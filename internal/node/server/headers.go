@@ -19,14 +19,15 @@ import (
 const DefaultTimeout = 2 * time.Second
 
 const (
-	authorizationHeader = "Authorization"
-	tokenHeader         = "Consistency-Token"
-	timeoutHeader       = "Request-Timeout"
-	batchIntervalHeader = "Batch-Interval"
-	acceptLargeHeader   = "Accept-Large-Response"
-	acceptPaceHeader    = "Accept-Pace"
-	hintFenceHeader     = "Hint-Fence"
-	regionHeader        = "Expected-Region"
+	authorizationHeader    = "Authorization"
+	tokenHeader            = "Consistency-Token"
+	timeoutHeader          = "Request-Timeout"
+	batchIntervalHeader    = "Batch-Interval"
+	acceptLargeHeader      = "Accept-Large-Response"
+	acceptPaceHeader       = "Accept-Pace"
+	acceptNotServingHeader = "Accept-Not-Serving"
+	hintFenceHeader        = "Hint-Fence"
+	regionHeader           = "Expected-Region"
 )
 
 // callOptions holds the parsed HTTP headers or gRPC metadata of a call.
@@ -46,6 +47,8 @@ type callOptions struct {
 	batchInterval time.Duration
 	// acceptsPace lets the node raise batchInterval, for both directions of the stream.
 	acceptsPace bool
+	// acceptsNotServing means that the client probes any node that has set not_serving. The SDK of version 6 probes only gateways.
+	acceptsNotServing bool
 	// acceptsLargeResponse means that the client reads more than MaxMessageSize.
 	acceptsLargeResponse bool
 	// hintFence is nil unless the client repeats a hint with each new fence itself.
@@ -107,6 +110,7 @@ func (s *service) parseOptions(getValues func(name string) []string, options *ca
 		}
 		options.hintFence = &fence
 	}
+	options.acceptsNotServing = slices.Contains(getValues(acceptNotServingHeader), "true")
 	options.acceptsLargeResponse = slices.Contains(getValues(acceptLargeHeader), "true")
 	options.isVersionCheck = len(getValues(version.CheckHeader)) > 0
 	return nil

@@ -31,6 +31,8 @@ const (
 type LeaderTracker interface {
 	// GetLeaderVersion returns the value of ResultBatch.leader_version.
 	GetLeaderVersion() uint32
+	// CanServe is false while the node has no working storage, or knows no leader.
+	CanServe() bool
 }
 
 // completion is a finished operation. Either err is set, or request and response are.
@@ -298,6 +300,7 @@ func (e *executeStream) sendMessage(message *pb.ResultBatch, advice *pace.Advice
 	message.LoadPercent, message.StreamCount, message.SettingsDigest = uint32(100*advice.Utilization), uint32(advice.StreamCount), advice.SettingsDigest
 	if tracker, isTracker := e.service.backend.(LeaderTracker); isTracker {
 		message.LeaderVersion = tracker.GetLeaderVersion()
+		message.NotServing = message.NotServing || !tracker.CanServe() && getCallOptions(e.stream.Context()).acceptsNotServing
 	}
 	return e.stream.Send(message)
 }

@@ -38,7 +38,7 @@ func TestHealthyCluster(t *testing.T) {
 		for name, test := range map[string]func(*testing.T){
 			"outcomes": a.testOutcomes, "values": a.testValues, "cards": a.testCards, "accounts": a.testAccounts, "pages": a.testPages, "balances": a.testBalances,
 			"tokens": a.testTokens, "administration": a.testAdministration, "credentials": a.testCredentials, "tls": a.testTLS, "repeats": a.testRepeats,
-			"feed": a.testFeed, "ignored partition": a.testIgnoredPartition,
+			"feed": a.testFeed, "ignored partition": a.testIgnoredPartition, "local outcome": a.testLocalOutcome,
 		} {
 			t.Run(name, test)
 		}

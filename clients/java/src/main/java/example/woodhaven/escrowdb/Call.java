@@ -41,6 +41,7 @@ final class Call<R extends Message> {
   Link lastLink;
   Future<?> deadlineTimer;
   boolean isRecorded;
+  boolean hasStartedAttempt;
   boolean hasRequestedLocalOutcome;
   private final long deadlineNanos;
   private final Supplier<String> currentRegion;

@@ -48,6 +48,7 @@ final class Dispatcher {
   private final EventLoop loop = LOOPS.next();
   private final Executor executor;
   private final int maxPendingCalls;
+  private final Call.Settings defaultSettings;
   private final Recorder recorder;
   private final Future<?> monitor;
   private final Set<Call<?>> pendingCalls = new LinkedHashSet<>();
@@ -61,6 +62,7 @@ final class Dispatcher {
     failover = new Failover(regions, options.failoverTimeout.toMillis());
     executor = options.executor;
     maxPendingCalls = options.maxPendingCalls;
+    defaultSettings = new Call.Settings(options.timeout, null, null);
     recorder = options.record == null ? null : new Recorder(options.record);
     monitor = loop.scheduleWithFixedDelay(this::runMonitor, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
@@ -68,11 +70,14 @@ final class Dispatcher {
   /** May be called on any thread. */
   <R extends Message> Call<R> submitCall(Message request, R responsePrototype, Call.Settings settings) {
     Call<R> call = new Call<>(request, responsePrototype, settings, () -> failover.getCurrent().name);
-    loop.execute(() -> admitCall(call));
+    loop.execute(() -> admitCall(call, maxPendingCalls));
     // Also a cancellation, orTimeout or complete ends the call.
     call.future.whenComplete((response, error) -> {
       if (!call.isFinished) {
-        loop.execute(() -> finishCall(call));
+        loop.execute(() -> {
+          requestLocalOutcome(call);
+          finishCall(call);
+        });
       }
     });
     return call;
@@ -96,12 +101,12 @@ final class Dispatcher {
     }
   }
 
-  private void admitCall(Call<?> call) {
+  private void admitCall(Call<?> call, int maxPendingCount) {
     ErrorDetails noDetails = ErrorDetails.getDefaultInstance();
     int size = call.request.getSerializedSize();
     if (isClosed) {
       failCall(call, call.newNoAnswerException("the client is closed"));
-    } else if (pendingCalls.size() >= maxPendingCalls) {
+    } else if (pendingCalls.size() >= maxPendingCount) {
       failCall(call, new UnavailableException("the call was not sent, since maxPendingCalls is " + maxPendingCalls, noDetails));
     } else if (size > MAX_OPERATION_SIZE && Methods.isOperation(call.request)) {
       failCall(call, new InvalidRequestException("the request has " + size + " bytes, the limit is " + MAX_OPERATION_SIZE, noDetails));
@@ -113,6 +118,7 @@ final class Dispatcher {
   }
 
   private void expireCall(Call<?> call) {
+    requestLocalOutcome(call); // The call can end before the node reports not_replicated.
     failCall(call, call.newNoAnswerException("timeout of " + call.settings.timeout().toMillis() + " ms" + failover.selectRegion(call).explainDelay()));
   }
 
@@ -156,6 +162,7 @@ final class Dispatcher {
       call.assignId();
     }
     if (!call.isWrite || recorder == null || call.isRecorded) {
+      call.hasStartedAttempt = true;
       link.startAttempt(call);
       return;
     }
@@ -257,12 +264,23 @@ final class Dispatcher {
     if (!failure.isOverload()) {
       source.markStatusStale();
     }
-    if (failure.error().getDetails().getCause() == ErrorCause.not_replicated && call.isRecorded && !call.hasRequestedLocalOutcome) {
-      // Later payments can spend this write's credits, and their replay then needs its answer.
-      call.hasRequestedLocalOutcome = true;
-      submitCall(Methods.clearField(call.request, "durability"), call.responsePrototype, call.settings);
+    if (failure.error().getDetails().getCause() == ErrorCause.not_replicated) {
+      requestLocalOutcome(call);
     }
     loop.schedule(() -> dispatchCall(call), failure.drawBackoffMillis(++call.failureCount), TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Repeats a two_regions write without its durability. Later payments can spend its credits, and their replay then needs its answer.
+   * The repeat is exempt from maxPendingCalls, which such writes can fill.
+   */
+  private void requestLocalOutcome(Call<?> call) {
+    if (call.isRecorded && call.hasStartedAttempt && !call.hasRequestedLocalOutcome && call.needsTwoRegions()) {
+      call.hasRequestedLocalOutcome = true;
+      Call<?> repeat = new Call<>(Methods.clearField(call.request, "durability"), call.responsePrototype, defaultSettings, () -> failover.getCurrent().name);
+      repeat.future.whenCompleteAsync((response, error) -> call.hasRequestedLocalOutcome = error == null || error instanceof RefusedException, loop);
+      admitCall(repeat, Integer.MAX_VALUE);
+    }
   }
 
   private void recordAnswer(Call<?> call, Message answer, Consumer<Throwable> next) {

@@ -90,6 +90,7 @@ final class Link extends ClientCall.Listener<ResultBatch> {
   void openStream() {
     Metadata headers = createHeaders();
     headers.put(ChannelFactory.getHeaderKey("accept-pace"), "true");
+    headers.put(ChannelFactory.getHeaderKey("accept-not-serving"), "true");
     stream.start(this, headers);
     stream.request(Integer.MAX_VALUE);
     sendProbe();
@@ -307,6 +308,9 @@ final class Link extends ClientCall.Listener<ResultBatch> {
     }, failure -> {
       isFetchingStatus = false;
       markStatusStale();
+      if (isResponsive) {
+        sendProbe(); // Only the stream tells that the node is not serving.
+      }
     }));
   }
 

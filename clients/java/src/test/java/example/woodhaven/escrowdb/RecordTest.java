@@ -6,12 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import example.woodhaven.escrowdb.v1.DepositRequest;
 import example.woodhaven.escrowdb.v1.Durability;
 import example.woodhaven.escrowdb.v1.ErrorCause;
+import example.woodhaven.escrowdb.v1.WriteResponse;
 import io.grpc.Status;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +39,7 @@ final class RecordTest extends ClientFixture {
   @BeforeEach
   void startClient() throws IOException {
     node = startNode();
-    client = openClient(new ClientOptions().setRecord(stream), formatRegion("us", formatNode(node, false)));
+    client = openClient(new ClientOptions().setRecord(stream).setMaxPendingCalls(1), formatRegion("us", formatNode(node, false)));
   }
 
   private List<String> readLines() {
@@ -75,5 +78,23 @@ final class RecordTest extends ClientFixture {
     client.deposit(REQUEST.toBuilder().setDurability(Durability.two_regions).build());
     waitUntil(() -> readLines().size() == 3);
     assertTrue(readLines().get(2).startsWith(LINE_START + "{\"id\":\"us.1\",\"status\":\"confirmed\""), readLines().get(2));
+  }
+
+  @Test
+  void writeThatEndsBeforeNotReplicatedGetsItsLocalOutcomeRecorded() throws InterruptedException {
+    client.deposit(REQUEST).join();
+    node.script = operation -> operation.getDeposit().getDurability() == Durability.two_regions ? null : FakeNode.confirmOperation(operation);
+    DepositRequest request = REQUEST.toBuilder().setDurability(Durability.two_regions).build();
+    CompletableFuture<WriteResponse> cancelled = client.deposit(request);
+    waitUntil(() -> node.listIds().size() == 2);
+    cancelled.cancel(false);
+    waitUntil(() -> readLines().size() == 5);
+    assertTrue(readLines().get(4).contains("confirmed"), readLines().get(4));
+
+    client = openClient(new ClientOptions().setRecord(stream), formatRegion("us", formatNode(node, false)));
+    client.deposit(REQUEST).join();
+    assertFails(UnknownOutcomeException.class, client.withTimeout(Duration.ofSeconds(1)).deposit(request));
+    waitUntil(() -> readLines().size() == 10);
+    assertTrue(readLines().get(9).contains("confirmed"), readLines().get(9));
   }
 }
