@@ -102,6 +102,11 @@ class RegionReaders:
             if not page["has_more"]:
                 return changes
 
+    def resolve_feed_start(self, start_time: str) -> str:
+        """Returns the query of a feed from start_time, which needs a rewind if a restore may have lost writes around it."""
+        call = self.session.retry_request(self.region, f"changes?start_time={start_time}&page_size=1", label="feed_start", expected_statuses=[200, 400])
+        return "cursor=" + call["response"]["details"]["rewind"]["cursor"] if call["status"] == 400 else f"start_time={start_time}"
+
     def list_answered_writes(self) -> list[Json]:
         return list({call["response"]["id"]: call for call in self.earlier_calls if call["label"] == "write" and call["status"] in (200, 402)}.values())
 
@@ -140,7 +145,7 @@ class RegionReaders:
             futures: list[Any] = [pool.submit(finish_consumer, consumer) for consumer in (*self.consumers, self.moving_consumer)]
             futures += [pool.submit(self.session.retry_request, self.region, "accounts:batchGet", {"ids": accounts[start:start + MAX_BATCH_SIZE]}, label="balances")
                         for start in range(0, len(accounts), MAX_BATCH_SIZE)]
-            futures.append(pool.submit(self.read_feed, f"start_time={cut_off}", label="feed_suffix", start_time=cut_off))
+            futures.append(pool.submit(self.read_feed, self.resolve_feed_start(cut_off), label="feed_suffix", start_time=cut_off))
             futures += [pool.submit(self.list_accounts, cut_off, f"{index}/5", phase="final") for index in range(5)]
             futures += [pool.submit(read_pages, self.session, self.region, f"accounts/{account}/statement?", label="statement")
                         for account in accounts if "-bulk" not in account and "-source" not in account]

@@ -51,6 +51,19 @@ func (c *Cluster) AddLostPeriod(region int, period LostPeriod, restoreTime time.
 	}
 }
 
+// FindLossStart returns the earliest start of the lost periods that strictly contain timestamp. A restore has changed the balances at such a time.
+func (c *Cluster) FindLossStart(timestamp uint64) (start uint64, found bool) {
+	start = timestamp
+	for region := range c.Regions {
+		for _, period := range c.Regions[region].Restore.LostPeriods {
+			if after := max(period.After, period.UnchangedUntil); after < timestamp && timestamp < period.Until {
+				start = min(start, after)
+			}
+		}
+	}
+	return start, start < timestamp
+}
+
 // LimitFeedTimestamp returns the feed's final timestamp for a reader that has all postings up to timestamp. A restore dates its feed
 // corrections at the end of a summarized period, but appends them only before Until.
 func (c *Cluster) LimitFeedTimestamp(timestamp uint64) uint64 {

@@ -47,7 +47,9 @@ func (c *Converter) ConvertListChanges(source *pb.ListChangesRequest, target *wi
 	case source.GetStartTime() != nil && source.GetCursor() != "":
 		err = newFieldError("cursor", source.Cursor, "set either cursor or start_time; a cursor keeps the start_time of its first page")
 	case source.GetStartTime() != nil:
-		target.Position.FeedStart, err = convertTime("start_time", source.StartTime)
+		if target.Position.FeedStart, err = convertTime("start_time", source.StartTime); err == nil {
+			err = c.checkFeedStart(target.Position)
+		}
 	case source.GetCursor() == LatestCursor:
 		target.PageSize = 0
 	case source.GetCursor() != "":
@@ -56,6 +58,20 @@ func (c *Converter) ConvertListChanges(source *pb.ListChangesRequest, target *wi
 		}
 	}
 	return err
+}
+
+// checkFeedStart returns an error with a rewind if a restore has changed the balances just before the start of position. The request does not
+// tell whether its reader has those from before or after the restore.
+func (c *Converter) checkFeedStart(position *wire.Position) error {
+	cluster := c.getRunningCluster()
+	lossStart, found := cluster.FindLossStart(max(position.FeedStart, 1) - 1)
+	if !found {
+		return nil
+	}
+	cause := status.Error(codes.FailedPrecondition, "start_time is in a period whose writes a restore may have lost, so an export from before that restore is invalid")
+	return c.addRewind(cause, c.getServedCluster().GetHistoryID(), &wire.Position{
+		FeedStart: position.FeedStart, FeedPartition: position.FeedPartition, FeedFinal: lossStart, RestoreLineage: cluster.GetRestoreLineage(),
+	})
 }
 
 // parseCursor adds a rewind to the error for a cursor of another region or history.

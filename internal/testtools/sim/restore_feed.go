@@ -39,7 +39,7 @@ func (f *feedReader) applyRewind(err error) {
 		failRun("the feed of region %d fails with: %v", f.region, err)
 	}
 	f.changes = slices.DeleteFunc(slices.Clone(f.changes), func(change *pb.Payment) bool { return change.GetTime().AsTime().After(rewind.GetTime().AsTime()) })
-	f.query.Cursor, f.finalTime, f.hasMoved = rewind.GetCursor(), rewind.GetTime().AsTime(), false
+	f.query.Cursor, f.query.StartTime, f.finalTime, f.hasMoved = rewind.GetCursor(), nil, rewind.GetTime().AsTime(), false
 	f.s.counters["sim_feed_rewinds"]++
 	f.s.counters["sim_feed_changes_kept_by_rewinds"] += uint64(len(f.changes))
 }

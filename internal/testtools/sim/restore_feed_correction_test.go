@@ -13,6 +13,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // startPartialSummaryFixture has cut us off. Only the shard of ledgertest.FarPayee lags enough for a net change.
@@ -68,5 +69,27 @@ func TestFeedCorrectsASummaryAtTheEndOfItsPeriod(t *testing.T) {
 		require.True(t, finalTime.After(cutOff))
 		request := &pb.ListChangesRequest{StartTime: timestamppb.New(cutOff.Add(1))}
 		require.Empty(t, executeRead(f.apiFixture, region, request, (*server.Converter).ConvertListChanges, (*server.Converter).RenderChanges).Changes)
+	}
+}
+
+// An export at cutOff has the lost deposit. A reader that starts there after the restore would add its replay too.
+func TestFeedFromATimeInALostPeriodStartsWithARewind(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixture(t)
+	deposit := f.confirmWrite(`deposit {account_id: "us.a" id: "us.lost" amount: 5}`)
+	f.runFor(time.Second)
+	cutOff := epoch.Add(f.now)
+	f.runFor(time.Second)
+	f.loseAndRestore()
+	require.Empty(t, f.replayLines(deposit))
+	converter := f.regions[regionUS].converter
+	err := converter.ConvertListChanges(&pb.ListChangesRequest{StartTime: timestamppb.New(cutOff.Add(1))}, new(wire.Request))
+	rewind := pb.FindErrorDetails(err).GetRewind()
+	require.NotNil(t, rewind, "%v", err)
+	require.Less(t, uint64(rewind.Time.AsTime().UnixNano()), deposit.answer.Timestamp)
+	page := executeRead(f.apiFixture, regionUS, &pb.ListChangesRequest{Cursor: rewind.Cursor}, (*server.Converter).ConvertListChanges, (*server.Converter).RenderChanges)
+	require.Len(t, page.Changes, 1)
+	for _, start := range []time.Time{rewind.Time.AsTime().Add(1), epoch.Add(f.now)} {
+		require.NoError(t, converter.ConvertListChanges(&pb.ListChangesRequest{StartTime: timestamppb.New(start)}, new(wire.Request)))
 	}
 }
