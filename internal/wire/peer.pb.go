@@ -91,6 +91,11 @@ type Envelope struct {
 	RaftMessages    []*RaftMessage   `protobuf:"bytes,4,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
 	Calls           []*Call          `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	Replies         []*Reply         `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
+	// With calls: when the envelope was sent, in nanoseconds of the sender's monotonic clock. Cluster version 7, as are the next two.
+	CallSendTime int64 `protobuf:"fixed64,184,opt,name=call_send_time,json=callSendTime,proto3" json:"call_send_time,omitempty"`
+	// The same instant on the receiver's monotonic clock, or a later one. It is 0 if that is unknown.
+	CallReceiverTime    int64                `protobuf:"fixed64,185,opt,name=call_receiver_time,json=callReceiverTime,proto3" json:"call_receiver_time,omitempty"`
+	CallAcknowledgement *CallAcknowledgement `protobuf:"bytes,186,opt,name=call_acknowledgement,json=callAcknowledgement,proto3" json:"call_acknowledgement,omitempty"`
 	// The receiver's calls that the sender is still serving, which need not be repeated yet.
 	RunningCallIds []uint64        `protobuf:"fixed64,70,rep,packed,name=running_call_ids,json=runningCallIds,proto3" json:"running_call_ids,omitempty"`
 	LeaderNotices  []*LeaderNotice `protobuf:"bytes,7,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
@@ -264,6 +269,27 @@ func (x *Envelope) GetCalls() []*Call {
 func (x *Envelope) GetReplies() []*Reply {
 	if x != nil {
 		return x.Replies
+	}
+	return nil
+}
+
+func (x *Envelope) GetCallSendTime() int64 {
+	if x != nil {
+		return x.CallSendTime
+	}
+	return 0
+}
+
+func (x *Envelope) GetCallReceiverTime() int64 {
+	if x != nil {
+		return x.CallReceiverTime
+	}
+	return 0
+}
+
+func (x *Envelope) GetCallAcknowledgement() *CallAcknowledgement {
+	if x != nil {
+		return x.CallAcknowledgement
 	}
 	return nil
 }
@@ -2267,6 +2293,59 @@ func (x *Call) GetWaitedMs() uint32 {
 	return 0
 }
 
+// CallAcknowledgement has the last Envelope.call_send_time that the sender has processed, and when it did so on its own monotonic clock.
+type CallAcknowledgement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SendTime      int64                  `protobuf:"fixed64,1,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	ReceiveTime   int64                  `protobuf:"fixed64,2,opt,name=receive_time,json=receiveTime,proto3" json:"receive_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallAcknowledgement) Reset() {
+	*x = CallAcknowledgement{}
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallAcknowledgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallAcknowledgement) ProtoMessage() {}
+
+func (x *CallAcknowledgement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallAcknowledgement.ProtoReflect.Descriptor instead.
+func (*CallAcknowledgement) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CallAcknowledgement) GetSendTime() int64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
+func (x *CallAcknowledgement) GetReceiveTime() int64 {
+	if x != nil {
+		return x.ReceiveTime
+	}
+	return 0
+}
+
 // CallTimes holds monotonic times in nanoseconds. Only times of the same node are subtracted.
 type CallTimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2284,7 +2363,7 @@ type CallTimes struct {
 
 func (x *CallTimes) Reset() {
 	*x = CallTimes{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2375,7 @@ func (x *CallTimes) String() string {
 func (*CallTimes) ProtoMessage() {}
 
 func (x *CallTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2388,7 @@ func (x *CallTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallTimes.ProtoReflect.Descriptor instead.
 func (*CallTimes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CallTimes) GetCallSent() int64 {
@@ -2368,7 +2447,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2459,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2472,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2437,7 +2516,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2528,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2541,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -2501,7 +2580,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2592,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2605,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -2585,7 +2664,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2676,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2689,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -2659,7 +2738,7 @@ type CreditRound struct {
 
 func (x *CreditRound) Reset() {
 	*x = CreditRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2750,7 @@ func (x *CreditRound) String() string {
 func (*CreditRound) ProtoMessage() {}
 
 func (x *CreditRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2763,7 @@ func (x *CreditRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditRound.ProtoReflect.Descriptor instead.
 func (*CreditRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreditRound) GetFromShard() uint32 {
@@ -2743,7 +2822,7 @@ type CreditEnd struct {
 
 func (x *CreditEnd) Reset() {
 	*x = CreditEnd{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2834,7 @@ func (x *CreditEnd) String() string {
 func (*CreditEnd) ProtoMessage() {}
 
 func (x *CreditEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2847,7 @@ func (x *CreditEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditEnd.ProtoReflect.Descriptor instead.
 func (*CreditEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CreditEnd) GetFromShard() uint32 {
@@ -2836,7 +2915,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2927,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2940,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -2967,7 +3046,7 @@ type StagedNetChangeReport struct {
 
 func (x *StagedNetChangeReport) Reset() {
 	*x = StagedNetChangeReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3058,7 @@ func (x *StagedNetChangeReport) String() string {
 func (*StagedNetChangeReport) ProtoMessage() {}
 
 func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3071,7 @@ func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChangeReport.ProtoReflect.Descriptor instead.
 func (*StagedNetChangeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StagedNetChangeReport) GetOrigin() uint32 {
@@ -3028,7 +3107,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3119,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3132,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -3119,7 +3198,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3210,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3223,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -3321,7 +3400,7 @@ type AccountCheck struct {
 
 func (x *AccountCheck) Reset() {
 	*x = AccountCheck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3412,7 @@ func (x *AccountCheck) String() string {
 func (*AccountCheck) ProtoMessage() {}
 
 func (x *AccountCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3425,7 @@ func (x *AccountCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountCheck.ProtoReflect.Descriptor instead.
 func (*AccountCheck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AccountCheck) GetNonce() uint64 {
@@ -3383,7 +3462,7 @@ type ExpiryQuery struct {
 
 func (x *ExpiryQuery) Reset() {
 	*x = ExpiryQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3474,7 @@ func (x *ExpiryQuery) String() string {
 func (*ExpiryQuery) ProtoMessage() {}
 
 func (x *ExpiryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3487,7 @@ func (x *ExpiryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryQuery.ProtoReflect.Descriptor instead.
 func (*ExpiryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExpiryQuery) GetAccount() uint32 {
@@ -3444,7 +3523,7 @@ type BalanceQuery struct {
 
 func (x *BalanceQuery) Reset() {
 	*x = BalanceQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3535,7 @@ func (x *BalanceQuery) String() string {
 func (*BalanceQuery) ProtoMessage() {}
 
 func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3548,7 @@ func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceQuery.ProtoReflect.Descriptor instead.
 func (*BalanceQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BalanceQuery) GetId() uint64 {
@@ -3506,7 +3585,7 @@ type BalanceAnswer struct {
 
 func (x *BalanceAnswer) Reset() {
 	*x = BalanceAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3597,7 @@ func (x *BalanceAnswer) String() string {
 func (*BalanceAnswer) ProtoMessage() {}
 
 func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3610,7 @@ func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceAnswer.ProtoReflect.Descriptor instead.
 func (*BalanceAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BalanceAnswer) GetId() uint64 {
@@ -3604,7 +3683,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3695,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3708,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LinkStatus) GetLatestTimestamp() uint64 {
@@ -3787,7 +3866,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +3878,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +3891,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -3897,7 +3976,7 @@ type BackfillGrant struct {
 
 func (x *BackfillGrant) Reset() {
 	*x = BackfillGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +3988,7 @@ func (x *BackfillGrant) String() string {
 func (*BackfillGrant) ProtoMessage() {}
 
 func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +4001,7 @@ func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillGrant.ProtoReflect.Descriptor instead.
 func (*BackfillGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BackfillGrant) GetShard() uint32 {
@@ -3984,7 +4063,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3996,7 +4075,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4009,7 +4088,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -4074,7 +4153,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[39]
+	mi := &file_internal_wire_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4086,7 +4165,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[39]
+	mi := &file_internal_wire_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4178,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -4137,7 +4216,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[40]
+	mi := &file_internal_wire_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4228,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[40]
+	mi := &file_internal_wire_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4241,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -4205,7 +4284,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[41]
+	mi := &file_internal_wire_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4217,7 +4296,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[41]
+	mi := &file_internal_wire_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4230,7 +4309,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{41}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -4262,7 +4341,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[42]
+	mi := &file_internal_wire_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4353,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[42]
+	mi := &file_internal_wire_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4366,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{42}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -4334,7 +4413,7 @@ type RollbackNotice struct {
 
 func (x *RollbackNotice) Reset() {
 	*x = RollbackNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[43]
+	mi := &file_internal_wire_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4346,7 +4425,7 @@ func (x *RollbackNotice) String() string {
 func (*RollbackNotice) ProtoMessage() {}
 
 func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[43]
+	mi := &file_internal_wire_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4359,7 +4438,7 @@ func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackNotice.ProtoReflect.Descriptor instead.
 func (*RollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{43}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RollbackNotice) GetNonce() uint64 {
@@ -4402,7 +4481,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[44]
+	mi := &file_internal_wire_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4493,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[44]
+	mi := &file_internal_wire_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4506,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{44}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Coverage) GetCut() uint64 {
@@ -4464,7 +4543,7 @@ type SplitReadiness struct {
 
 func (x *SplitReadiness) Reset() {
 	*x = SplitReadiness{}
-	mi := &file_internal_wire_peer_proto_msgTypes[45]
+	mi := &file_internal_wire_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4476,7 +4555,7 @@ func (x *SplitReadiness) String() string {
 func (*SplitReadiness) ProtoMessage() {}
 
 func (x *SplitReadiness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[45]
+	mi := &file_internal_wire_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4489,7 +4568,7 @@ func (x *SplitReadiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReadiness.ProtoReflect.Descriptor instead.
 func (*SplitReadiness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{45}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SplitReadiness) GetMembershipVersion() uint64 {
@@ -4510,7 +4589,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xdf\x1a\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x8d\x1c\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -4522,7 +4601,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0fgateway_weights\x18\xac\x01 \x01(\v2\x1d.escrowdb.wire.GatewayWeightsR\x0egatewayWeights\x12?\n" +
 	"\rraft_messages\x18\x04 \x03(\v2\x1a.escrowdb.wire.RaftMessageR\fraftMessages\x12)\n" +
 	"\x05calls\x18\x05 \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
-	"\areplies\x18\x06 \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12(\n" +
+	"\areplies\x18\x06 \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12%\n" +
+	"\x0ecall_send_time\x18\xb8\x01 \x01(\x10R\fcallSendTime\x12-\n" +
+	"\x12call_receiver_time\x18\xb9\x01 \x01(\x10R\x10callReceiverTime\x12V\n" +
+	"\x14call_acknowledgement\x18\xba\x01 \x01(\v2\".escrowdb.wire.CallAcknowledgementR\x13callAcknowledgement\x12(\n" +
 	"\x10running_call_ids\x18F \x03(\x06R\x0erunningCallIds\x12B\n" +
 	"\x0eleader_notices\x18\a \x03(\v2\x1b.escrowdb.wire.LeaderNoticeR\rleaderNotices\x12A\n" +
 	"\x0ecredit_batches\x18\b \x03(\v2\x1a.escrowdb.wire.CreditBatchR\rcreditBatches\x129\n" +
@@ -4735,7 +4817,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x16.escrowdb.wire.RequestR\arequest\x12.\n" +
 	"\x05times\x18\v \x01(\v2\x18.escrowdb.wire.CallTimesR\x05times\x12\x1b\n" +
-	"\twaited_ms\x18\f \x01(\rR\bwaitedMs\"\xb3\x01\n" +
+	"\twaited_ms\x18\f \x01(\rR\bwaitedMs\"U\n" +
+	"\x13CallAcknowledgement\x12\x1b\n" +
+	"\tsend_time\x18\x01 \x01(\x10R\bsendTime\x12!\n" +
+	"\freceive_time\x18\x02 \x01(\x10R\vreceiveTime\"\xb3\x01\n" +
 	"\tCallTimes\x12\x1b\n" +
 	"\tcall_sent\x18\x01 \x01(\x03R\bcallSent\x12\x18\n" +
 	"\aarrived\x18\x02 \x01(\x03R\aarrived\x12\x1a\n" +
@@ -4952,7 +5037,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(MirrorChunk_Action)(0),       // 0: escrowdb.wire.MirrorChunk.Action
 	(*Envelope)(nil),              // 1: escrowdb.wire.Envelope
@@ -4975,153 +5060,155 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*StreamChunk)(nil),           // 18: escrowdb.wire.StreamChunk
 	(*BlockRange)(nil),            // 19: escrowdb.wire.BlockRange
 	(*Call)(nil),                  // 20: escrowdb.wire.Call
-	(*CallTimes)(nil),             // 21: escrowdb.wire.CallTimes
-	(*Reply)(nil),                 // 22: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),          // 23: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),           // 24: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),             // 25: escrowdb.wire.CreditAck
-	(*CreditRound)(nil),           // 26: escrowdb.wire.CreditRound
-	(*CreditEnd)(nil),             // 27: escrowdb.wire.CreditEnd
-	(*ShardReport)(nil),           // 28: escrowdb.wire.ShardReport
-	(*StagedNetChangeReport)(nil), // 29: escrowdb.wire.StagedNetChangeReport
-	(*CutBatch)(nil),              // 30: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),         // 31: escrowdb.wire.RegionMessage
-	(*AccountCheck)(nil),          // 32: escrowdb.wire.AccountCheck
-	(*ExpiryQuery)(nil),           // 33: escrowdb.wire.ExpiryQuery
-	(*BalanceQuery)(nil),          // 34: escrowdb.wire.BalanceQuery
-	(*BalanceAnswer)(nil),         // 35: escrowdb.wire.BalanceAnswer
-	(*LinkStatus)(nil),            // 36: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),         // 37: escrowdb.wire.CatchUpStatus
-	(*BackfillGrant)(nil),         // 38: escrowdb.wire.BackfillGrant
-	(*StreamBatch)(nil),           // 39: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),         // 40: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),         // 41: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),          // 42: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),         // 43: escrowdb.wire.WitnessAnswer
-	(*RollbackNotice)(nil),        // 44: escrowdb.wire.RollbackNotice
-	(*Coverage)(nil),              // 45: escrowdb.wire.Coverage
-	(*SplitReadiness)(nil),        // 46: escrowdb.wire.SplitReadiness
-	(*DiskPosition)(nil),          // 47: escrowdb.wire.DiskPosition
-	(*Lateness)(nil),              // 48: escrowdb.wire.Lateness
-	(*PulseAnswer)(nil),           // 49: escrowdb.wire.PulseAnswer
-	(*Pulse)(nil),                 // 50: escrowdb.wire.Pulse
-	(*RelayedLateness)(nil),       // 51: escrowdb.wire.RelayedLateness
-	(*PlacementSummary)(nil),      // 52: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 53: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 54: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 55: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 56: escrowdb.wire.PayeePage
-	(*PayeeQuery)(nil),            // 57: escrowdb.wire.PayeeQuery
-	(*PayeeAnswer)(nil),           // 58: escrowdb.wire.PayeeAnswer
-	(*RaftEntry)(nil),             // 59: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 60: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 61: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 62: escrowdb.wire.Request
-	(*Response)(nil),              // 63: escrowdb.wire.Response
-	(*Cursor)(nil),                // 64: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 65: escrowdb.wire.Cut
-	(*SeedRequest)(nil),           // 66: escrowdb.wire.SeedRequest
-	(*SeedHeader)(nil),            // 67: escrowdb.wire.SeedHeader
-	(*SeedPage)(nil),              // 68: escrowdb.wire.SeedPage
-	(*WitnessRecord)(nil),         // 69: escrowdb.wire.WitnessRecord
+	(*CallAcknowledgement)(nil),   // 21: escrowdb.wire.CallAcknowledgement
+	(*CallTimes)(nil),             // 22: escrowdb.wire.CallTimes
+	(*Reply)(nil),                 // 23: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),          // 24: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),           // 25: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),             // 26: escrowdb.wire.CreditAck
+	(*CreditRound)(nil),           // 27: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),             // 28: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),           // 29: escrowdb.wire.ShardReport
+	(*StagedNetChangeReport)(nil), // 30: escrowdb.wire.StagedNetChangeReport
+	(*CutBatch)(nil),              // 31: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),         // 32: escrowdb.wire.RegionMessage
+	(*AccountCheck)(nil),          // 33: escrowdb.wire.AccountCheck
+	(*ExpiryQuery)(nil),           // 34: escrowdb.wire.ExpiryQuery
+	(*BalanceQuery)(nil),          // 35: escrowdb.wire.BalanceQuery
+	(*BalanceAnswer)(nil),         // 36: escrowdb.wire.BalanceAnswer
+	(*LinkStatus)(nil),            // 37: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),         // 38: escrowdb.wire.CatchUpStatus
+	(*BackfillGrant)(nil),         // 39: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),           // 40: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),         // 41: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),         // 42: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),          // 43: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),         // 44: escrowdb.wire.WitnessAnswer
+	(*RollbackNotice)(nil),        // 45: escrowdb.wire.RollbackNotice
+	(*Coverage)(nil),              // 46: escrowdb.wire.Coverage
+	(*SplitReadiness)(nil),        // 47: escrowdb.wire.SplitReadiness
+	(*DiskPosition)(nil),          // 48: escrowdb.wire.DiskPosition
+	(*Lateness)(nil),              // 49: escrowdb.wire.Lateness
+	(*PulseAnswer)(nil),           // 50: escrowdb.wire.PulseAnswer
+	(*Pulse)(nil),                 // 51: escrowdb.wire.Pulse
+	(*RelayedLateness)(nil),       // 52: escrowdb.wire.RelayedLateness
+	(*PlacementSummary)(nil),      // 53: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 54: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 55: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 56: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 57: escrowdb.wire.PayeePage
+	(*PayeeQuery)(nil),            // 58: escrowdb.wire.PayeeQuery
+	(*PayeeAnswer)(nil),           // 59: escrowdb.wire.PayeeAnswer
+	(*RaftEntry)(nil),             // 60: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 61: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 62: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 63: escrowdb.wire.Request
+	(*Response)(nil),              // 64: escrowdb.wire.Response
+	(*Cursor)(nil),                // 65: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 66: escrowdb.wire.Cut
+	(*SeedRequest)(nil),           // 67: escrowdb.wire.SeedRequest
+	(*SeedHeader)(nil),            // 68: escrowdb.wire.SeedHeader
+	(*SeedPage)(nil),              // 69: escrowdb.wire.SeedPage
+	(*WitnessRecord)(nil),         // 70: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	47, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	48, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	8,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
-	48, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
+	49, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
 	2,  // 3: escrowdb.wire.Envelope.gateway_report:type_name -> escrowdb.wire.GatewayReport
 	4,  // 4: escrowdb.wire.Envelope.withdrawal_lease:type_name -> escrowdb.wire.WithdrawalLease
 	3,  // 5: escrowdb.wire.Envelope.gateway_weights:type_name -> escrowdb.wire.GatewayWeights
 	11, // 6: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
 	20, // 7: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	22, // 8: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	23, // 9: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	24, // 10: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	25, // 11: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	26, // 12: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
-	27, // 13: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
-	28, // 14: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	30, // 15: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	49, // 16: escrowdb.wire.Envelope.pulse_answers:type_name -> escrowdb.wire.PulseAnswer
-	50, // 17: escrowdb.wire.Envelope.pulses:type_name -> escrowdb.wire.Pulse
-	51, // 18: escrowdb.wire.Envelope.relayed_lateness:type_name -> escrowdb.wire.RelayedLateness
-	31, // 19: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	14, // 20: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	14, // 21: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	42, // 22: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	43, // 23: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	44, // 24: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
-	10, // 25: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	52, // 26: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	52, // 27: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	53, // 28: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	54, // 29: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
-	9,  // 30: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	19, // 31: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	19, // 32: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	15, // 33: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	38, // 34: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	55, // 35: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	56, // 36: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	57, // 37: escrowdb.wire.Envelope.payee_queries:type_name -> escrowdb.wire.PayeeQuery
-	58, // 38: escrowdb.wire.Envelope.payee_answers:type_name -> escrowdb.wire.PayeeAnswer
-	7,  // 39: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	6,  // 40: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	5,  // 41: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	59, // 42: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	60, // 43: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	13, // 44: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
-	12, // 45: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
-	61, // 46: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	18, // 47: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	61, // 48: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
-	17, // 49: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
-	16, // 50: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
-	0,  // 51: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
-	62, // 52: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	21, // 53: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
-	63, // 54: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	21, // 55: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
-	64, // 56: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	64, // 57: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	65, // 58: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	29, // 59: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	46, // 60: escrowdb.wire.ShardReport.split_readiness:type_name -> escrowdb.wire.SplitReadiness
-	65, // 61: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	65, // 62: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	36, // 63: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	39, // 64: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	40, // 65: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	41, // 66: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	20, // 67: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	22, // 68: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	34, // 69: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
-	35, // 70: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
-	33, // 71: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
-	33, // 72: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
-	32, // 73: escrowdb.wire.RegionMessage.account_checks:type_name -> escrowdb.wire.AccountCheck
-	32, // 74: escrowdb.wire.RegionMessage.account_answers:type_name -> escrowdb.wire.AccountCheck
-	66, // 75: escrowdb.wire.RegionMessage.seed_requests:type_name -> escrowdb.wire.SeedRequest
-	67, // 76: escrowdb.wire.RegionMessage.seed_header:type_name -> escrowdb.wire.SeedHeader
-	68, // 77: escrowdb.wire.RegionMessage.seed_page:type_name -> escrowdb.wire.SeedPage
-	39, // 78: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	64, // 79: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	37, // 80: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	45, // 81: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
-	64, // 82: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	64, // 83: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	64, // 84: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	64, // 85: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	37, // 86: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	64, // 87: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	47, // 88: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	69, // 89: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
-	69, // 90: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	23, // 8: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	21, // 9: escrowdb.wire.Envelope.call_acknowledgement:type_name -> escrowdb.wire.CallAcknowledgement
+	24, // 10: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	25, // 11: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	26, // 12: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	27, // 13: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
+	28, // 14: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
+	29, // 15: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	31, // 16: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	50, // 17: escrowdb.wire.Envelope.pulse_answers:type_name -> escrowdb.wire.PulseAnswer
+	51, // 18: escrowdb.wire.Envelope.pulses:type_name -> escrowdb.wire.Pulse
+	52, // 19: escrowdb.wire.Envelope.relayed_lateness:type_name -> escrowdb.wire.RelayedLateness
+	32, // 20: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	14, // 21: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	14, // 22: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	43, // 23: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	44, // 24: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	45, // 25: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
+	10, // 26: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	53, // 27: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	53, // 28: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	54, // 29: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	55, // 30: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	9,  // 31: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	19, // 32: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	19, // 33: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	15, // 34: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	39, // 35: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	56, // 36: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	57, // 37: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	58, // 38: escrowdb.wire.Envelope.payee_queries:type_name -> escrowdb.wire.PayeeQuery
+	59, // 39: escrowdb.wire.Envelope.payee_answers:type_name -> escrowdb.wire.PayeeAnswer
+	7,  // 40: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	6,  // 41: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	5,  // 42: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
+	60, // 43: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	61, // 44: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	13, // 45: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
+	12, // 46: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
+	62, // 47: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	18, // 48: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	62, // 49: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	17, // 50: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
+	16, // 51: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
+	0,  // 52: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
+	63, // 53: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	22, // 54: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
+	64, // 55: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	22, // 56: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
+	65, // 57: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	65, // 58: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	66, // 59: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	30, // 60: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	47, // 61: escrowdb.wire.ShardReport.split_readiness:type_name -> escrowdb.wire.SplitReadiness
+	66, // 62: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	66, // 63: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	37, // 64: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	40, // 65: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	41, // 66: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	42, // 67: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	20, // 68: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	23, // 69: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	35, // 70: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
+	36, // 71: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
+	34, // 72: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
+	34, // 73: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
+	33, // 74: escrowdb.wire.RegionMessage.account_checks:type_name -> escrowdb.wire.AccountCheck
+	33, // 75: escrowdb.wire.RegionMessage.account_answers:type_name -> escrowdb.wire.AccountCheck
+	67, // 76: escrowdb.wire.RegionMessage.seed_requests:type_name -> escrowdb.wire.SeedRequest
+	68, // 77: escrowdb.wire.RegionMessage.seed_header:type_name -> escrowdb.wire.SeedHeader
+	69, // 78: escrowdb.wire.RegionMessage.seed_page:type_name -> escrowdb.wire.SeedPage
+	40, // 79: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	65, // 80: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	38, // 81: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	46, // 82: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
+	65, // 83: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	65, // 84: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	65, // 85: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	65, // 86: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	38, // 87: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	65, // 88: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	48, // 89: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	70, // 90: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	70, // 91: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -5135,14 +5222,14 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
 	file_internal_wire_peer_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_wire_peer_proto_msgTypes[43].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2208,7 +2208,9 @@ type Response struct {
 	// If not 0, the hint was not posted, and must be sent again with this Hint.fence.
 	HintFence uint64 `protobuf:"fixed64,71,opt,name=hint_fence,json=hintFence,proto3" json:"hint_fence,omitempty"`
 	// Set by the router for its own node, and by a leader with the cause not_replicated.
-	Details       *v1.ErrorDetails `protobuf:"bytes,78,opt,name=details,proto3" json:"details,omitempty"`
+	Details *v1.ErrorDetails `protobuf:"bytes,78,opt,name=details,proto3" json:"details,omitempty"`
+	// With OVERLOADED, set by the router for its own node: the least delay before a retry.
+	RetryDelayMs  uint32 `protobuf:"varint,180,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2549,6 +2551,13 @@ func (x *Response) GetDetails() *v1.ErrorDetails {
 		return x.Details
 	}
 	return nil
+}
+
+func (x *Response) GetRetryDelayMs() uint32 {
+	if x != nil {
+		return x.RetryDelayMs
+	}
+	return 0
 }
 
 // AccountState holds sums in decimal.
@@ -3396,7 +3405,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
 	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\x12'\n" +
 	"\x0ffinal_timestamp\x18\x05 \x01(\x06R\x0efinalTimestamp\x12'\n" +
-	"\x0frestore_lineage\x18\x06 \x03(\x06R\x0erestoreLineage\"\xce\x11\n" +
+	"\x0frestore_lineage\x18\x06 \x03(\x06R\x0erestoreLineage\"\xf5\x11\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -3447,7 +3456,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"token_name\x18F \x01(\tR\ttokenName\x12\x1d\n" +
 	"\n" +
 	"hint_fence\x18G \x01(\x06R\thintFence\x123\n" +
-	"\adetails\x18N \x01(\v2\x19.escrowdb.v1.ErrorDetailsR\adetailsB\x16\n" +
+	"\adetails\x18N \x01(\v2\x19.escrowdb.v1.ErrorDetailsR\adetails\x12%\n" +
+	"\x0eretry_delay_ms\x18\xb4\x01 \x01(\rR\fretryDelayMsB\x16\n" +
 	"\x14_surviving_timestampB\x13\n" +
 	"\x11_is_hold_releasedB\x13\n" +
 	"\x11_payment_checksumB\x0e\n" +

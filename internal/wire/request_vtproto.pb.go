@@ -1819,6 +1819,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetryDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryDelayMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.DecidedId) > 0 {
 		i -= len(m.DecidedId)
 		copy(dAtA[i:], m.DecidedId)
@@ -3694,6 +3701,9 @@ func (m *Response) SizeVT() (n int) {
 	l = len(m.DecidedId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetryDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9762,6 +9772,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DecidedId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryDelayMs", wireType)
+			}
+			m.RetryDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17256,6 +17285,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DecidedId = stringValue
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryDelayMs", wireType)
+			}
+			m.RetryDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

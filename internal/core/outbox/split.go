@@ -26,6 +26,7 @@ func splitEnvelope(envelope *wire.Envelope, payload []byte, sizeLimit int) (part
 		ConfigurationDigest: envelope.ConfigurationDigest, MembershipVersion: envelope.MembershipVersion, RestoreVersion: envelope.RestoreVersion,
 		ClusterVersion: envelope.ClusterVersion, BatchIntervalUs: envelope.BatchIntervalUs, SaturationPercent: envelope.SaturationPercent,
 		ShardCount: envelope.ShardCount, RegionCount: envelope.RegionCount, CommittedRegionCount: envelope.CommittedRegionCount, IsSettled: envelope.IsSettled,
+		CallSendTime: envelope.CallSendTime, CallReceiverTime: envelope.CallReceiverTime,
 	})
 	for len(payload) > 0 {
 		fields := payload[:measureFields(payload, sizeLimit)]
