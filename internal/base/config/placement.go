@@ -25,23 +25,7 @@ func (c *Cluster) placeInitialGroups(region int) [][]NodeID {
 }
 
 // groupByZone returns the indexes of the nodes of each zone that accept replicas, in order of first appearance.
-func (r *Region) groupByZone() [][]int {
-	var zones [][]int
-	zoneIndexes := map[string]int{}
-	for index, node := range r.Nodes {
-		if !node.acceptsReplicas() {
-			continue
-		}
-		zone, found := zoneIndexes[node.Zone]
-		if !found {
-			zone = len(zones)
-			zoneIndexes[node.Zone] = zone
-			zones = append(zones, nil)
-		}
-		zones[zone] = append(zones[zone], index)
-	}
-	return zones
-}
+func (r *Region) groupByZone() [][]int { return r.groupNodesByZone((*Node).acceptsReplicas) }
 
 // placeReplicas places groupCount groups and adds them to replicaCounts. It assigns each replica slot to the least
 // loaded node, with at most groupCount slots per zone. Slots are then listed zone by zone and slot i joins group

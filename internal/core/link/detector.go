@@ -35,7 +35,7 @@ const (
 //	a route exists             silenceDeadline  UnreachableTimeout after the last status
 //	a first status arrives     silenceDeadline  UnreachableTimeout
 //	a follower answers         silenceDeadline  the same, up to progressTimeout after the last status
-//	any node answers           answerDeadline   UnreachableTimeout; also if it answers a relay
+//	any node answers           answerDeadline   UnreachableTimeout; also if it answers a relay, or the probe that finds one
 //	the peer's cut advances    stallDeadline    progressTimeout
 //	a catch-up is under way    stallDeadline    catchUpTimeout
 type failureDetector struct {

@@ -6,10 +6,13 @@ import "woodhaven.example/escrowdb/internal/core/turn"
 type Environment struct {
 	*turn.Clock
 	*turn.Topology
-	GetProbeSilence turn.ProbeSilenceFunc
+	GetProbeSilence  turn.ProbeSilenceFunc
+	RelaySwitchTimes *turn.RegionTimes
 }
 
 // NewEnvironment returns an Environment that refers to parts of context.
 func NewEnvironment(context *turn.Context) Environment {
-	return Environment{Clock: &context.Clock, Topology: &context.Topology, GetProbeSilence: context.GetProbeSilence}
+	return Environment{
+		Clock: &context.Clock, Topology: &context.Topology, GetProbeSilence: context.GetProbeSilence, RelaySwitchTimes: &context.RelaySwitchTimes,
+	}
 }

@@ -247,6 +247,9 @@ func (t *Table) Tick(fillStatus func(region int, status *wire.LinkStatus)) (isHe
 	for region := range t.peers {
 		t.resetIdlePeer(region)
 		t.pollProbes(region)
+		if switchTime := t.turn.RelaySwitchTimes[region]; switchTime != 0 {
+			t.peers[region].detector.observeAnswer(t.runningTime - (t.turn.Now - switchTime))
+		}
 	}
 	for region := range t.peers {
 		if _, found := t.FindRoute(region); found && t.peers[region].detector.observeRoute(t.runningTime) {
@@ -289,18 +292,21 @@ func (t *Table) sendStatus(region int, fillStatus func(region int, status *wire.
 	for _, node := range t.turn.GetShardNodes(region, t.shard) {
 		t.sendToNode(node, message, false)
 	}
-	if nodes := t.listSearchNodes(region); len(nodes) > 0 && isSearching && t.searchesAllNodes(region) {
-		t.sendToNode(nodes[int(t.turn.Now/StatusInterval)%len(nodes)], message, false)
+	if isSearching && t.searchesAllNodes(region) {
+		if nodes := t.listSearchNodes(region); len(nodes) > 0 {
+			t.sendToNode(nodes[int(t.turn.Now/StatusInterval)%len(nodes)], message, false)
+		}
 	}
 }
 
-// listSearchNodes returns nodes of region without a replica of the shard. Their answers prove the link while all replicas are down.
+// listSearchNodes returns nodes of region without a replica of the shard, in alternating zones. Their answers prove the link while all
+// replicas are down.
 func (t *Table) listSearchNodes(region int) (found []config.NodeID) {
-	nodes := t.turn.Cluster.Regions[region].Nodes
-	for index := 0; index < len(nodes) && len(found) < maxSearchNodeCount; index++ {
-		node := config.NewNodeID(region, (index+t.shard*config.ReplicaCount)%len(nodes))
-		if nodes[node.Index()].CanHostReplicas() && !slices.Contains(t.turn.GetShardNodes(region, t.shard), node) {
-			found = append(found, node)
+	for index := range t.turn.Cluster.Regions[region].GetZones().IterateNodeIndexes(t.shard * config.ReplicaCount) {
+		if node := config.NewNodeID(region, index); !slices.Contains(t.turn.GetShardNodes(region, t.shard), node) {
+			if found = append(found, node); len(found) == maxSearchNodeCount {
+				break
+			}
 		}
 	}
 	return found

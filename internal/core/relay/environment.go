@@ -7,14 +7,15 @@ type Environment struct {
 	*turn.Clock
 	*turn.Topology
 	*turn.Diagnostics
-	Counters        turn.Counters
-	GetProbeSilence turn.ProbeSilenceFunc
+	Counters         turn.Counters
+	GetProbeSilence  turn.ProbeSilenceFunc
+	RelaySwitchTimes *turn.RegionTimes
 }
 
 // NewEnvironment returns an Environment that refers to parts of context.
 func NewEnvironment(context *turn.Context) Environment {
 	return Environment{
 		Clock: &context.Clock, Topology: &context.Topology, Diagnostics: &context.Diagnostics, Counters: context.Counters,
-		GetProbeSilence: context.GetProbeSilence,
+		GetProbeSilence: context.GetProbeSilence, RelaySwitchTimes: &context.RelaySwitchTimes,
 	}
 }

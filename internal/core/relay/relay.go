@@ -24,6 +24,8 @@ const (
 	minProbeInterval, maxProbeInterval = 100 * time.Millisecond, 2 * time.Second
 	// relayProbeInterval is the interval while a relay is in use, and relayTimeout the silence after which that is given up.
 	relayProbeInterval, relayTimeout = 200 * time.Millisecond, 800 * time.Millisecond
+	// answerMargin is how late the answer through the relay in use may be, before other relays are probed too.
+	answerMargin = 100 * time.Millisecond
 	// reconnectTimeout is how long the transport may take from the first echo after a partition until a direct message arrives.
 	reconnectTimeout = 700 * time.Millisecond
 	// idleTimeout ends the check of a link that has no traffic.
@@ -41,8 +43,9 @@ var frameField = new(wire.Envelope).ProtoReflect().Descriptor().Fields().ByName(
 // Network is an outbox.Network that survives the failure of single links, in one or both directions.
 //
 // A link is checked when its peer stays silent after a message, or sends through a relay. The first probe goes directly, and the
-// later ones also through relays. Messages take the first path that answers, until a direct probe is answered again. Each end
-// decides for itself. No message is repeated, since the layers above tolerate loss and reordering.
+// later ones also through relays. Messages take the first path that answers, until a direct probe is answered again, or another
+// path answers while that one is overdue. Each end decides for itself. No message is repeated, since the layers above tolerate
+// loss and reordering.
 type Network struct {
 	turn   Environment
 	direct outbox.Network
@@ -73,6 +76,8 @@ type linkCheck struct {
 	// path is nil while messages go directly. answerTime is that of its last answer, and relayTime that of the first of any relay.
 	path                  []uint32
 	answerTime, relayTime time.Duration
+	// overdueTime is answerMargin after the next answer on path is expected.
+	overdueTime time.Duration
 }
 
 // New returns a Network that sends on direct.
@@ -203,14 +208,16 @@ func (n *Network) receiveAnswer(target *peer, frame *wire.RelayFrame) {
 	case check == nil || probeTime < check.startTime || probeTime > n.turn.Now:
 	case isDirect:
 		target.check = nil
-	case check.path == nil:
-		check.path, check.answerTime = frame.Path, n.turn.Now
+	case slices.Equal(check.path, frame.Path):
+		check.answerTime, check.overdueTime, check.roundCount = n.turn.Now, n.turn.Now+relayProbeInterval+answerMargin, 1
+	case check.path == nil || n.turn.Now >= check.overdueTime:
+		check.path, check.answerTime, check.roundCount = frame.Path, n.turn.Now, 1
 		check.nextProbeTime = min(check.nextProbeTime, n.turn.Now+relayProbeInterval)
+		check.overdueTime = max(check.nextProbeTime, n.turn.Now) + n.turn.Now - probeTime + answerMargin
+		n.turn.RelaySwitchTimes[target.node.Region()] = n.turn.Now
 		if n.turn.Counters["relay_switches"]++; check.relayTime == 0 {
 			check.relayTime = n.turn.Now
 		}
-	case slices.Equal(check.path, frame.Path):
-		check.answerTime = n.turn.Now
 	}
 }
 
@@ -249,12 +256,14 @@ func (n *Network) sendProbes(target *peer) {
 			n.turn.RaiseAlarm(fmt.Sprintf("the link to %s has failed, and other nodes relay its messages", n.turn.Cluster.GetNode(target.node).Name))
 		}
 	} else {
+		check.nextProbeTime, check.probeInterval = now+check.probeInterval, min(2*check.probeInterval, maxProbeInterval)
+	}
+	if check.path == nil || now >= check.overdueTime {
 		if check.roundCount > 0 {
 			paths = append(paths, n.listCandidatePaths(target.node, check.roundCount)...)
 		}
-		check.nextProbeTime, check.probeInterval = now+check.probeInterval, min(2*check.probeInterval, maxProbeInterval)
+		check.roundCount++
 	}
-	check.roundCount++
 	for _, path := range paths {
 		n.sendFrame(&wire.RelayFrame{Path: path, ProbeTime: int64(now)})
 	}
@@ -276,13 +285,16 @@ func (n *Network) listCandidatePaths(target config.NodeID, round int) (paths [][
 	return paths
 }
 
-// listRelays returns up to candidateCount nodes of the region of end, without end, otherEnd, witnesses and gateways. Each round has the next ones.
+// listRelays returns up to candidateCount nodes of the region of end, without end, otherEnd, witnesses and gateways. Each round has the next
+// ones in the order of config.Zones, so the first has only nodes outside the zone of end, whose failure may be the cause.
 func (n *Network) listRelays(end, otherEnd config.NodeID, round int) (relays []uint32) {
-	nodes := n.turn.Cluster.Regions[end.Region()].Nodes
-	for offset := 0; offset < len(nodes) && len(relays) < candidateCount; offset++ {
-		index := (end.Index() + 1 + (round-1)*candidateCount + offset) % len(nodes)
-		if node := config.NewNodeID(end.Region(), index); nodes[index].CanHostReplicas() && node != end && node != otherEnd {
-			relays = append(relays, uint32(node))
+	zones := n.turn.Cluster.Regions[end.Region()].GetZones()
+	position, _ := zones.FindPosition(end.Index())
+	for index := range zones.IterateNodeIndexes(position + 1 + (round-1)*candidateCount) {
+		if node := config.NewNodeID(end.Region(), index); node != end && node != otherEnd {
+			if relays = append(relays, uint32(node)); len(relays) == candidateCount {
+				break
+			}
 		}
 	}
 	return relays

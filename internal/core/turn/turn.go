@@ -33,7 +33,12 @@ type Context struct {
 	LastWriteTime time.Duration
 	// GetProbeSilence is nil on a network without probes.
 	GetProbeSilence ProbeSilenceFunc
+	// RelaySwitchTimes has the time at which this node last found a relay to a node of each region, or 0. That node has answered then.
+	RelaySwitchTimes RegionTimes
 }
+
+// RegionTimes has one monotonic time per region.
+type RegionTimes [config.MaxRegions]time.Duration
 
 // ProbeSilenceFunc reports whether probes show that region was unreachable at the time age ago, and has not answered since. It does not block.
 type ProbeSilenceFunc func(region int) (age time.Duration, isSilent bool)

@@ -3,13 +3,16 @@ package witness
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -197,6 +200,40 @@ func TestWitnessesIncludePeersAndOtherRegions(t *testing.T) {
 		}
 		require.Len(t, slices.DeleteFunc(witnesses, func(node config.NodeID) bool { return node.Region() == 0 }), remoteWitnessCount*len(placement))
 	}
+}
+
+func TestGroupHasAnOutsideWitnessWhileAnyZoneIsDown(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		zones := append(rapid.SliceOfN(rapid.IntRange(0, 4), 0, 200).Draw(t, "zones"), 0, 1, 2)
+		if rapid.Bool().Draw(t, "is_sorted") {
+			slices.Sort(zones)
+		}
+		cluster := configtest.NewCluster(rapid.IntRange(1, 8).Draw(t, "shard_count"), len(zones), 3, "us")
+		for index, zone := range zones {
+			cluster.Regions[0].Nodes[index].Zone = strconv.Itoa(zone)
+		}
+		placements := cluster.PlaceAllGroups()
+		cluster.ClusterVersion = version.V6
+		previous := NewAssignment(cluster, placements)
+		cluster.ClusterVersion = version.V7
+		assignment := NewAssignment(cluster, placements)
+		for _, group := range placements[0] {
+			for _, node := range group {
+				witnesses := assignment.ListWitnesses(node)
+				require.Subset(t, witnesses, previous.ListWitnesses(node), "their records are the evidence of a rollback")
+				for _, peer := range group {
+					isOutsider := func(other config.NodeID) bool {
+						return zones[other.Index()] != zones[peer.Index()] && !slices.Contains(group, other)
+					}
+					hasOutsider := false
+					for other := range cluster.IterateNodes() {
+						hasOutsider = hasOutsider || isOutsider(other)
+					}
+					require.Equal(t, hasOutsider, slices.ContainsFunc(witnesses, isOutsider), "node %d without the zone of %d", node, peer)
+				}
+			}
+		}
+	})
 }
 
 func FuzzDecodeTable(f *testing.F) {

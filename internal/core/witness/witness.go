@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -40,6 +41,8 @@ type Assignment struct {
 	groupPeers    map[config.NodeID][]config.NodeID
 	// groupSpares lists, for each replica, the spares that are assigned to its groups.
 	groupSpares map[config.NodeID][]config.NodeID
+	// zones is indexed by region. Its elements are nil before version.V7.
+	zones [config.MaxRegions]config.Zones
 }
 
 // NewAssignment takes the placement of the groups of every region.
@@ -52,6 +55,9 @@ func NewAssignment(cluster *config.Cluster, placements [][][]config.NodeID) *Ass
 	for region := range cluster.Regions {
 		if others := lifecycles.ListOtherMembers(region); lifecycles.IsMember(region) {
 			a.remoteRegions[region] = others[:min(remoteWitnessCount, len(others))]
+		}
+		if cluster.ClusterVersion >= version.V7 {
+			a.zones[region] = cluster.Regions[region].GetZones()
 		}
 	}
 	for id, node := range cluster.IterateNodes() {
@@ -93,8 +99,26 @@ func (a *Assignment) ListWitnesses(node config.NodeID) []config.NodeID {
 	for distance := range localWitnessCount + 1 {
 		witnesses = append(witnesses, nodes[(position+distance)%len(nodes)])
 	}
+	witnesses = append(witnesses, a.listZoneWitnesses(node)...)
 	slices.Sort(witnesses)
 	return slices.DeleteFunc(slices.Compact(witnesses), func(witness config.NodeID) bool { return witness == node })
+}
+
+// listZoneWitnesses returns nodes of which one is outside any given group of node while any one zone is down, if the region has such
+// a node. The result may include node. It does not depend on the placement, since a witness that a move drops keeps an outdated record.
+//
+// A group has one replica per zone. So of two nodes of a zone, one is outside the group, and two such zones suffice. So do any
+// ReplicaCount zones besides that of node, since the group has no replica in one of them.
+func (a *Assignment) listZoneWitnesses(node config.NodeID) (witnesses []config.NodeID) {
+	zones := a.zones[node.Region()]
+	start, found := zones.FindPosition(node.Index())
+	for offset, pairCount := 0, 0; found && offset < min(len(zones), config.ReplicaCount+1) && pairCount < 2; offset++ {
+		first, second := zones.GetNodeIndex(start+offset), zones.GetNodeIndex(start+offset+len(zones))
+		if witnesses = append(witnesses, config.NewNodeID(node.Region(), first), config.NewNodeID(node.Region(), second)); first != second {
+			pairCount++
+		}
+	}
+	return witnesses
 }
 
 // ListWitnessedGroups returns the indexes of the groups whose replicas all have witness as a witness.

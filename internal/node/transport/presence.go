@@ -42,11 +42,13 @@ type presenceProber struct {
 type regionPresence struct {
 	// roundTrip is 0 until the first echo.
 	roundTrip, echoTime, demandTime time.Duration
+	// demandStartTime is that of the first GetProbeSilence after presenceDemandTimeout without one.
+	demandStartTime, tcpAnswerTime time.Duration
 	// trafficTime is when a connection last received from the region, and calibrationTime when that last started a round.
 	trafficTime, calibrationTime time.Duration
 	isProbing                    bool
-	// roundTimes holds the send times of the last presenceDemandTimeout, oldest first.
-	roundTimes []time.Duration
+	// rounds holds those of the last presenceDemandTimeout, oldest first.
+	rounds []*presenceRound
 }
 
 func (t *Transport) startPresenceProber() {
@@ -88,35 +90,66 @@ func (t *Transport) GetProbeSilence(region int) (age time.Duration, isSilent boo
 	t.presence.mutex.Lock()
 	defer t.presence.mutex.Unlock()
 	state, now := &t.presence.regions[region], time.Since(t.presence.startTime)
+	if !state.isDemanded(now) {
+		state.demandStartTime = now
+	}
 	state.demandTime = now
 	t.startProbingLocked(region)
 	return state.getSilence(now)
 }
 
-func (r *regionPresence) getSilence(now time.Duration) (age time.Duration, isSilent bool) {
-	unansweredCount, _ := slices.BinarySearch(r.roundTimes, now-r.roundTrip-r.roundTrip/8-echoMargin)
-	mayBeBlocked := r.roundTrip == 0 || r.trafficTime-r.echoTime >= calibrationLifetime
-	if mayBeBlocked || now-r.echoTime < presenceDemandTimeout || unansweredCount < presenceRoundCount {
-		return 0, false
-	}
-	return now - r.roundTimes[unansweredCount-presenceRoundCount], true
+func (r *regionPresence) isDemanded(now time.Duration) bool {
+	return r.demandTime != 0 && now-r.demandTime < presenceDemandTimeout
 }
 
-// probeRegion sends rounds until region has echoed once, and nothing demands them.
+func (r *regionPresence) mayBlockUDP() bool {
+	return r.roundTrip == 0 || r.trafficTime-r.echoTime >= calibrationLifetime
+}
+
+func (r *regionPresence) getAnswerTime() time.Duration { return max(r.echoTime, r.tcpAnswerTime) }
+
+func (r *regionPresence) getEchoTimeout() time.Duration {
+	return r.roundTrip + r.roundTrip/8 + echoMargin
+}
+
+func (r *regionPresence) getSilence(now time.Duration) (age time.Duration, isSilent bool) {
+	unansweredCount := slices.IndexFunc(r.rounds, func(round *presenceRound) bool {
+		return now-round.sendTime <= r.getEchoTimeout() || round.isConnected && now-round.sendTime <= 2*r.getEchoTimeout()
+	})
+	if unansweredCount < 0 {
+		unansweredCount = len(r.rounds)
+	}
+	if r.mayBlockUDP() || now-r.getAnswerTime() < presenceDemandTimeout || unansweredCount < presenceRoundCount {
+		return 0, false
+	}
+	// Without a proxy, the first accepted connection shows a heal one round trip before its answer.
+	evidence := r.rounds[unansweredCount-presenceRoundCount:]
+	if !evidence[0].isConnected && slices.ContainsFunc(evidence, func(round *presenceRound) bool { return round.isConnected }) {
+		return 0, false
+	}
+	return now - evidence[0].sendTime, true
+}
+
+// probeRegion sends rounds until region has echoed once, and nothing demands them. Their targets alternate the zones, so that the loss
+// of one zone is no silence.
 func (t *Transport) probeRegion(region int) {
 	addresses := map[string]*net.UDPAddr{}
 	// A recalibration has only one round, so consecutive ones start at different nodes.
-	firstIndex := t.options.Node.Index() + presenceTargetCount*int(time.Since(t.presence.startTime)/calibrationInterval)
-	for nodeIndex := firstIndex; t.context.Err() == nil; {
+	firstPosition := t.options.Node.Index() + presenceTargetCount*int(time.Since(t.presence.startTime)/calibrationInterval)
+	for round := 0; t.context.Err() == nil; round++ {
 		cluster, sentCount := t.getCluster(), 0
-		nodes := cluster.Regions[region].Nodes
-		for end := nodeIndex + len(nodes); nodeIndex < end && sentCount < presenceTargetCount; nodeIndex++ {
-			if node := &nodes[nodeIndex%len(nodes)]; node.CanHostReplicas() &&
-				t.sendPresenceProbe(region, node.GetDialAddress(cluster.Regions[t.options.Node.Region()].Name), addresses) {
-				sentCount++
+		for index := range cluster.Regions[region].GetZones().IterateNodeIndexes(firstPosition + round*presenceTargetCount) {
+			address := cluster.Regions[region].Nodes[index].GetDialAddress(cluster.Regions[t.options.Node.Region()].Name)
+			if !t.sendPresenceProbe(region, address, addresses) {
+				continue
+			}
+			if sentCount++; sentCount == 1 {
+				t.startTCPProbe(config.NewNodeID(region, index), addresses[address].String())
+			} else if sentCount == presenceTargetCount {
+				break
 			}
 		}
-		delay, continues := t.presence.finishRound(region, sentCount > 0)
+		delay, continues := t.presence.finishRound(region)
 		if !continues {
 			return
 		}
@@ -139,19 +172,17 @@ func (t *Transport) sendPresenceProbe(region int, address string, resolved map[s
 }
 
 // finishRound returns the delay until the next round, or false if there is none.
-func (p *presenceProber) finishRound(region int, hasSent bool) (delay time.Duration, continues bool) {
+func (p *presenceProber) finishRound(region int) (delay time.Duration, continues bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	state, now := &p.regions[region], time.Since(p.startTime)
-	state.roundTimes = slices.DeleteFunc(state.roundTimes, func(sendTime time.Duration) bool { return now-sendTime > presenceDemandTimeout })
+	state.rounds = slices.DeleteFunc(state.rounds, func(round *presenceRound) bool { return now-round.sendTime > presenceDemandTimeout })
 	switch {
 	case state.roundTrip == 0:
 		return calibrationInterval, true
-	case state.demandTime == 0 || now-state.demandTime >= presenceDemandTimeout:
-		state.isProbing, state.roundTimes = false, nil
+	case !state.isDemanded(now):
+		state.isProbing, state.rounds = false, nil
 		return 0, false
-	case hasSent:
-		state.roundTimes = append(state.roundTimes, now)
 	}
 	return probeInterval, true
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"strconv"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 
 func TestSilenceNeedsTwoRoundsThatHaveHadTimeForAnEcho(t *testing.T) {
 	const now, millisecond = 10 * time.Second, time.Millisecond
-	state := regionPresence{roundTimes: []time.Duration{now - 380*millisecond, now - 300*millisecond, now - 220*millisecond}}
+	state := regionPresence{rounds: []*presenceRound{{sendTime: now - 380*millisecond}, {sendTime: now - 300*millisecond}, {sendTime: now - 220*millisecond}}}
 	_, isSilent := state.getSilence(now)
 	require.False(t, isSilent, "UDP may be blocked")
 
@@ -24,6 +25,70 @@ func TestSilenceNeedsTwoRoundsThatHaveHadTimeForAnEcho(t *testing.T) {
 	state.echoTime = now - time.Second
 	_, isSilent = state.getSilence(now)
 	require.False(t, isSilent, "the connection may be about to return")
+}
+
+func TestAcceptedConnectionHasTwoRoundTripsForItsAnswer(t *testing.T) {
+	const now, millisecond = 10 * time.Second, time.Millisecond
+	state := regionPresence{roundTrip: 250 * millisecond}
+	for age := 700 * millisecond; age > 0; age -= probeInterval {
+		state.rounds = append(state.rounds, &presenceRound{sendTime: now - age})
+	}
+	state.rounds[5].isConnected = true
+	_, isSilent := state.getSilence(now)
+	require.False(t, isSilent, "the first accepted connection indicates a heal")
+
+	for _, round := range state.rounds {
+		round.isConnected = true
+	}
+	age, isSilent := state.getSilence(now)
+	require.True(t, isSilent, "a proxy accepts connections in a partition")
+	require.Equal(t, 700*millisecond, age)
+}
+
+// startCalibratedProber starts usNode, and gives it the round trip of an earlier echo from eu.
+func (f *fixture) startCalibratedProber(roundTrip time.Duration) (isSilent func() bool) {
+	prober, _ := f.startNode(usNode)
+	prober.presence.mutex.Lock()
+	defer prober.presence.mutex.Unlock()
+	prober.presence.regions[euNode.Region()].roundTrip = roundTrip
+	return func() bool {
+		_, isSilent := prober.GetProbeSilence(euNode.Region())
+		return isSilent
+	}
+}
+
+// The proxy has no UDP port, and no link dials.
+func TestHealWithoutUDPEndsTheSilence(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	proxy := f.addProxy()
+	proxy.partitioned.Store(true)
+	f.startNode(euNode)
+	isSilent := f.startCalibratedProber(100 * time.Millisecond)
+	require.Eventually(t, isSilent, testTimeout, pollInterval)
+	proxy.partitioned.Store(false)
+	require.Eventually(t, func() bool { return !isSilent() }, testTimeout, pollInterval)
+}
+
+func TestEachRoundOfPresenceProbesCoversTwoZones(t *testing.T) {
+	t.Parallel()
+	const zoneSize = 4
+	f := newSizedFixture(t, 3*zoneSize)
+	probedZones := make(chan string, 3*zoneSize)
+	for index := range f.cluster.Regions[euNode.Region()].Nodes {
+		node := &f.cluster.Regions[euNode.Region()].Nodes[index]
+		node.Zone = strconv.Itoa(index / zoneSize)
+		socket, err := net.ListenPacket("udp", node.PeerAddress)
+		require.NoError(t, err)
+		defer socket.Close()
+		go func() {
+			if _, _, err := socket.ReadFrom(make([]byte, probeSize)); err == nil {
+				probedZones <- node.Zone
+			}
+		}()
+	}
+	f.startNode(usNode)
+	require.NotEqual(t, <-probedZones, <-probedZones)
 }
 
 func TestPresenceProbesFollowAPartitionAndItsHeal(t *testing.T) {

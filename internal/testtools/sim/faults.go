@@ -52,7 +52,7 @@ func ListFaults() (names []string) {
 	for _, kind := range faultKinds {
 		names = append(names, kind.name)
 	}
-	return append(names, archiveFault, splitFault, retirementFault, additionFault)
+	return append(names, archiveFault, splitFault, retirementFault, additionFault, zoneFault)
 }
 
 // injector draws faults and undoes them. Half of the seeds use only a random subset of the kinds, so that a rare
@@ -81,13 +81,16 @@ func newInjector(s *simulation) *injector {
 	s.shortenLatenessPeriod()
 	i, share := &injector{s: s}, drawElement(s.random, 0.4, 1)
 	for len(i.kinds) == 0 && slices.ContainsFunc(s.options.Faults, func(name string) bool {
-		return name != archiveFault && name != splitFault && name != retirementFault && name != additionFault
+		return name != archiveFault && name != splitFault && name != retirementFault && name != additionFault && name != zoneFault
 	}) {
 		for index := range faultKinds {
 			if kind := &faultKinds[index]; slices.Contains(s.options.Faults, kind.name) && s.random.drawChance(share) {
 				i.kinds = append(i.kinds, slices.Repeat([]*faultKind{kind}, kind.weight)...)
 			}
 		}
+	}
+	if s.hasZoneFaults() {
+		i.kinds = append(i.kinds, slices.Repeat([]*faultKind{&zoneFaultKind}, zoneFaultKind.weight)...)
 	}
 	return i
 }

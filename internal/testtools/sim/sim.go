@@ -192,6 +192,9 @@ func (s *simulation) runPhases() {
 	if s.options.Workload == nil && s.options.Seed/4%2 == 1 {
 		s.scenario.tuning.CutSize = smallCutSize
 	}
+	if s.hasZoneFaults() {
+		setZoneSize(s.scenario.cluster, 0, minZoneSize+s.random.IntN(maxZoneSize-minZoneSize+1))
+	}
 	hasStaticRights := s.useStaticRights()
 	s.selectClusterVersion()
 	s.drawGateways()
@@ -259,6 +262,9 @@ func (s *simulation) runFinalPhases(injector *injector) {
 	}
 	switch {
 	case s.options.ChangeMembership:
+	case s.hasZoneFaults() && !s.cluster.IsRetired(0):
+		s.requireProgressWithFailedZone()
+		return
 	case injector.losesRegion:
 		s.undoObjectDamage()
 		s.loseAndRestoreRegion()

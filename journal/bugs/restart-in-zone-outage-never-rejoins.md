@@ -1,0 +1,13 @@
+# A node that restarted while another zone was down never rejoined
+
+**Found by** a model that did not write the code, on nine processes that were listed zone by zone. With zone b down, the last node of zone a restarted, and half of the deposits timed out until b returned.
+
+**Cause.** A node's witnesses outside its groups were the next three nodes of the list, whatever their zones. They were all down, and so was one of its two peers.
+The simulator shows the same in a cut-off region, and after a power loss from which two zones return.
+
+**Fix.** From version 7 on, a node also has the next node of its own zone and two of the next zone as witnesses. Of two nodes of a zone, one is outside any group. Zones of one node add their node, up to three other zones.
+No witness is dropped, since its record is the evidence of a rollback. A choice by placement would have saved one witness, but every move could then drop one and later take it back with an outdated record.
+
+**Tests.** `TestNodesRestartWhileAZoneIsDown` has the three cases. `TestGroupHasAnOutsideWitnessWhileAnyZoneIsDown` draws orders and sizes of zones, up to 200 nodes. The simulator's fault `zone` draws the restart.
+
+**Cost.** With three zones, a node has up to three more witnesses, each of which gets four envelopes a second and a connection. A region of three or four nodes has none more.
