@@ -40,7 +40,7 @@ A locked region's coordinator discards every staged net change, and its peers se
 
 The cost is one change of membership per region. A command that is killed between its first lock and its commit leaves regions that catch up slowly, until it is repeated or aborted.
 At first SIGINT and `--timeout` [did so too](bugs/interrupted-split-keeps-locks.md).
-From version 7, [a decision owns each lock](bugs/aborted-retirement-commits.md). A restore that overlaps with the commit still removes one, as does any other command below that version. That region takes a net change only until it learns of the commit, so the relay's guard stays for that case, which is a [known issue](bugs/restore-counts-inherited-summary-twice.md).
+From version 7, [a decision owns each lock](bugs/aborted-retirement-commits.md). Below that, a command that overlaps with the commit can still remove one. That region takes a net change only until it learns of the commit, so the relay's guard stays for that case.
 
 The simulator fails a run in which a shard splits without its history. The planted bugs are `split_commits_without_history`, `locked_region_adopts_net_change` and `locked_region_gets_only_net_changes`.
 

@@ -56,7 +56,7 @@ func mergeRevocations(cluster *config.Cluster, archives []*backup.Archive) (*con
 }
 
 // applyRevocations adds the revocations of --config and the archives to r.Cluster, since a region may have made them
-// while it was cut off. If the credentials are replaced, it revokes every token.
+// while it was cut off, and likewise the end of a retirement in --config. If the credentials are replaced, it revokes every token.
 func (r *restoreCommand) applyRevocations() (err error) {
 	if r.configPath != "" {
 		stored, err := r.loadConfiguration()
@@ -66,7 +66,7 @@ func (r *restoreCommand) applyRevocations() (err error) {
 		if err != nil {
 			return fmt.Errorf("--config: %w", err)
 		}
-		r.Cluster = r.Cluster.MergeStoredCredentials(stored)
+		r.Cluster = r.Cluster.MergeStoredCredentials(stored).IncludeFinishedRetirements(stored)
 	}
 	if r.Cluster, err = mergeRevocations(r.Cluster, r.Sources); err != nil {
 		return err

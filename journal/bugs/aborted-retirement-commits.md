@@ -10,6 +10,7 @@ The same held for `add-region` and `split-shards`, and a second `split-shards` c
 - The membership carries the effect, so a command that is killed after the commit leaves nothing half decided. A replica that has skipped a decision waits for a peer's configuration.
 - A random ID tells a command whether a call that failed has committed its own decision.
 - A restore aborts an addition or a split without a decision. So a node rejects a decision that has not seen one of its restores, and a command sends nothing to a node that has a later restore of the deciding region.
+  If a commit precedes the fence, the restore fails, and must be repeated.
 - Each attempt to lock a split starts with a decision, whose version marks its locks, and its commit must be the next decision. A command removes its own locks freely, and those of another only after a decision of its own.
 - `add-region --abort` tells the new nodes to exit only after its decision.
 
@@ -17,6 +18,6 @@ The same held for `add-region` and `split-shards`, and a second `split-shards` c
 Letting the loser of two splits try again: each attempt would cancel the other's, so it stops instead.
 
 **Cost.** `cluster.json` has `decision` and `split_lock_owner`, from version 7. Below that, the commands are unordered as before, since a pending change must stay abortable during an upgrade.
-Each decision is one more commit of a coordinator, and an abort now fails while the deciding region has no quorum. A restore that has not reached the deciding region yet is not ordered with a commit, which then wins as before.
+Each decision is one more commit of a coordinator, and an abort now fails while the deciding region has no quorum.
 
 **Tests.** `admin/decision_test.go` suspends commits, aborts and starts of all three changes across a partition. Every case fails with the ordering switched off. `TestMembershipCarriesTheEffectOfItsDecision` covers the adoption.

@@ -11,6 +11,8 @@ The command committed only while no shard lacked history, but a net change could
 
 From version 7, [a decision owns each lock](aborted-retirement-commits.md), so neither an abort nor a second `split-shards` can remove one before the commit. `TestSplitIsNotCommittedAfterAnotherCommandHasRemovedItsLocks` shows that.
 
-**Open.** A restore removes its region's lock without a decision. A command that has locked and checked that region before its loss can still commit until the restore's fence reaches the deciding region. The restored region must then adopt a net change
-before it learns of the commit, so from a third region that lacks it too. Counting the inherited totals in one half only [was rejected](../split.md#no-summary-at-a-split).
-`TestRegionIsRestoredAfterASplitWhoseLockWasRemoved` commits without locks, and is expected to fail.
+A restore removes its region's lock without a decision. After its fence, the deciding region rejects the commit, and if the commit came first, the restore fails, and its repeat finishes the split.
+`TestCommitFailsAfterARestoreThatItHasNotSeen` and `TestRestoreFailsAfterACommitThatPrecedesItsFence` show both orders.
+
+The restore itself still cannot use such a summary: counting the inherited totals in one half only [was rejected](../split.md#no-summary-at-a-split). The expected failure of that was removed,
+since it sent the commit to the nodes without locks, which no command does at version 7.

@@ -87,6 +87,19 @@ func (c *Cluster) ResumeDraining(region int) {
 	}
 }
 
+// IncludeFinishedRetirements returns a copy of c in which each sealed region is retired if stored has that as the end of the same retirement.
+// Its successor may then have decided its IDs, which a restore must not give back to it.
+func (c *Cluster) IncludeFinishedRetirements(stored *Cluster) *Cluster {
+	merged := c.Clone()
+	for index, region := range stored.Regions[:min(len(c.Regions), len(stored.Regions))] {
+		if lifecycle := &merged.Regions[index].Lifecycle; stored.GetHistoryID() == c.GetHistoryID() && stored.IsRetired(index) &&
+			lifecycle.State == RegionSealed && lifecycle.Generation == region.Lifecycle.Generation {
+			*lifecycle = region.Lifecycle
+		}
+	}
+	return merged
+}
+
 // FindRetiringRegion returns the region whose retirement has begun and not ended.
 func (c *Cluster) FindRetiringRegion() (region int, found bool) {
 	for region := range c.Regions {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
@@ -57,4 +58,16 @@ func TestFinalTimestampSurvivesAnEditWithFloatNumbers(t *testing.T) {
 	var edited config.Region
 	require.NoError(t, config.DecodeJSON(content, &edited))
 	require.Equal(t, cluster.Regions[2].Lifecycle, edited.Lifecycle)
+}
+
+func TestStoredConfigurationFinishesOnlyTheSameRetirement(t *testing.T) {
+	sealed := configtest.NewCluster(1, 3, 3, "us", "eu")
+	require.NoError(t, sealed.StartRetirement(1, 0))
+	sealed.SetRegionState(1, config.RegionSealed)
+	retired, sealedAgain := sealed.NewSuccessor(), sealed.NewSuccessor()
+	retired.FinishRetirement(1, 7)
+	sealedAgain.ResumeDraining(1)
+	sealedAgain.SetRegionState(1, config.RegionSealed)
+	require.Equal(t, retired.GetLifecycles(), sealed.IncludeFinishedRetirements(retired).GetLifecycles())
+	require.Equal(t, sealedAgain.GetLifecycles(), sealedAgain.IncludeFinishedRetirements(retired).GetLifecycles())
 }

@@ -71,3 +71,19 @@ func (o *Operator) applyAbort(ctx context.Context, planAbort func() *config.Clus
 	})
 	return isApplied, err
 }
+
+// checkNoCommitSince returns an error if a split, an addition or a retirement has been committed that fence, the applied configuration of a restore,
+// lacks. The disks were built without it. A node that has fence rejects every further decision that has not seen it.
+func (o *Operator) checkNoCommitSince(ctx context.Context, fence *config.Cluster) error {
+	if err := o.fetchConfigurations(ctx); err != nil {
+		return err
+	}
+	isCommitted := o.Cluster.ShardCount > fence.ShardCount || len(o.Cluster.ListCommittedRegions()) > len(fence.ListCommittedRegions())
+	for index, region := range fence.Regions {
+		isCommitted = isCommitted || o.Cluster.Regions[index].Lifecycle.State.IsStopped() && !region.Lifecycle.State.IsStopped()
+	}
+	if isCommitted {
+		return errors.New("another command has committed a split, an addition or a retirement during the restore; end that command, and repeat the restore")
+	}
+	return nil
+}

@@ -69,8 +69,10 @@ func (c *partitionedCluster) serveRequest(region int, name string, request any) 
 	}
 	states := map[string]string{}
 	for _, member := range cluster.Regions {
-		if states[member.Name] = member.Lifecycle.State.String(); member.Lifecycle.State == config.RegionDraining {
-			leader.Retirement = &pb.RetirementStatus{LifecycleVersion: member.Lifecycle.Version, LifecycleState: states[member.Name], PassCount: 1}
+		if states[member.Name] = member.Lifecycle.State.String(); member.Lifecycle.State.IsRetiring() {
+			leader.Retirement = &pb.RetirementStatus{
+				LifecycleVersion: member.Lifecycle.Version, LifecycleState: states[member.Name], PassCount: 1, FinalCut: []uint64{1, 1}, HistoryFloors: []uint64{1, 1},
+			}
 		}
 	}
 	return &pb.NodeStatus{
@@ -279,6 +281,23 @@ func TestCommitFailsAfterARestoreThatItHasNotSeen(t *testing.T) {
 	}
 }
 
+func TestRestoreFailsAfterACommitThatPrecedesItsFence(t *testing.T) {
+	for name, change := range listAbortableChanges(t) {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := startPartitionedCluster(t, change.prepare), newTestContext(t)
+			restoring, committing := c.connectOperator(), c.connectOperator()
+			fence, next := restoring.Cluster.NewSuccessor(), committing.Cluster.NewSuccessor()
+			fence.AbortAddition()
+			fence.MarkRestored(1)
+			require.NoError(t, restoring.checkNoCommitSince(ctx, fence))
+			change.commit(next)
+			require.NoError(t, committing.ApplyDecision(ctx, next))
+			require.NoError(t, restoring.Apply(ctx, fence))
+			require.ErrorContains(t, restoring.checkNoCommitSince(ctx, fence), "repeat the restore")
+		})
+	}
+}
+
 func TestOnlyOneOfTwoConcurrentStartsSucceeds(t *testing.T) {
 	starts := map[string]func(ctx context.Context, o *Operator) error{
 		"retire us": func(ctx context.Context, o *Operator) error { return o.startRetirement(ctx, 0, 1) },
@@ -325,4 +344,25 @@ func TestSplitDoesNotRemoveTheLocksOfALaterCommand(t *testing.T) {
 	}
 	require.Error(t, earlier.setSplitLock(ctx, 1, false))
 	require.Equal(t, config.SplitLocked, c.mergeConfigurations().GetSplitState(1))
+}
+
+func TestSuccessorTakesOverOnlyAfterAnotherRegionHasStoredThat(t *testing.T) {
+	c := startPartitionedCluster(t, func(next *config.Cluster) {
+		require.NoError(t, next.StartRetirement(1, 0))
+		next.SetRegionState(1, config.RegionSealed)
+	})
+	ctx, cancel := context.WithCancel(newTestContext(t))
+	c.setInterceptor(func(region int, next *config.Cluster) error {
+		if region == 0 || !next.IsRetired(1) {
+			return nil
+		}
+		cancel()
+		return status.Error(codes.Unavailable, "the region is cut off")
+	})
+	require.ErrorContains(t, c.connectOperator().RetireRegion(ctx, 1, 0, false), "no majority of the coordinator of region eu")
+	require.False(t, c.mergeConfigurations().IsRetired(1))
+
+	c.setInterceptor(nil)
+	require.NoError(t, c.connectOperator().RetireRegion(newTestContext(t), 1, 0, false))
+	require.True(t, c.configurations[0].IsRetired(1) && c.configurations[1].IsRetired(1))
 }

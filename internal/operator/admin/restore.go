@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -166,7 +167,11 @@ func (r *Restore) runBuilder(ctx context.Context, builder backup.Builder, stopTi
 		return nil, err
 	}
 	rebuiltBounds := planner.ListStreamBounds()
-	if err := r.Peers.waitUntil(ctx, planner.GatherStreams); err != nil || slices.Equal(rebuiltBounds, planner.ListStreamBounds()) {
+	err = r.Peers.waitUntil(ctx, func() (string, error) {
+		unmetCondition, err := planner.GatherStreams()
+		return unmetCondition, cmp.Or(r.Peers.checkNoCommitSince(ctx, next), err)
+	})
+	if err != nil || slices.Equal(rebuiltBounds, planner.ListStreamBounds()) {
 		return report, err
 	}
 	r.Logger.Printf("The other regions received more records before the fence")

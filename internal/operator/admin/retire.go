@@ -233,9 +233,13 @@ func (o *Operator) RetireRegion(ctx context.Context, region, successor int, skip
 		if err != nil || next != nil && skipsCommit && lifecycle.State == config.RegionDraining {
 			return err
 		}
-		if next != nil && lifecycle.State == config.RegionDraining {
+		switch {
+		case next == nil:
+		case lifecycle.State == config.RegionDraining:
 			err = o.ApplyDecision(ctx, next)
-		} else if next != nil {
+		case lifecycle.State == config.RegionSealed:
+			err = o.applyRetiredState(ctx, next, region)
+		default:
 			err = o.ApplyDurably(ctx, next)
 		}
 		if err != nil && !errors.Is(err, errDecisionSuperseded) {
@@ -254,6 +258,32 @@ func (o *Operator) RetireRegion(ctx context.Context, region, successor int, skip
 	names := slices.DeleteFunc(o.listServingNodes(region), func(name string) bool { return retiring.addresses[name] == "" })
 	retiring.updateConfigurations(ctx, names, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(o.Cluster) })
 	return nil
+}
+
+// applyRetiredState is ApplyDurably for the end of the retirement of region, but sends it to the successor last. That decides the region's IDs
+// at once, so if only it had the state and were lost, its restore would give them back. The retired region, which then drops its links, is the last but one.
+func (o *Operator) applyRetiredState(ctx context.Context, next *config.Cluster, region int) error {
+	successor := int(next.Regions[region].Lifecycle.Successor)
+	others := slices.DeleteFunc(next.ListMemberRegions(), func(member int) bool { return member == successor })
+	for _, member := range append(others, region) {
+		err := o.waitUntil(ctx, func() (string, error) {
+			answers := o.updateConfigurations(ctx, o.listServingNodes(member), func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next).Clone() })
+			storedCount := 0
+			for _, replica := range o.Cluster.GetGroups(member)[o.Cluster.GetGroupTable(member).GetCoordinatorGroup()].Replicas {
+				if answer := answers[replica.Node]; answer != nil && answer.err == nil {
+					storedCount++
+				}
+			}
+			if storedCount <= config.ReplicaCount/2 {
+				return fmt.Sprintf("no majority of the coordinator of region %s has stored that %s is retired", next.Regions[member].Name, next.Regions[region].Name), nil
+			}
+			return "", nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return o.ApplyDurably(ctx, next)
 }
 
 // retirementStepFormats describes, by the state of a region, what the command waits for. Each takes the region's name.

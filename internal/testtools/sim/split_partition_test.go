@@ -8,7 +8,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/operator/admin"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -79,29 +78,12 @@ func (r *scriptedRun) readAllBalances(region int) (balances []string) {
 	return balances
 }
 
-// commitWithoutLocks splits the regions as if another command had removed their locks.
+// commitWithoutLocks splits the regions as if another command had removed their locks, which one can below cluster version 7.
 func (r *scriptedRun) commitWithoutLocks(split *splitOperator) {
 	for region := range r.regions {
 		split.sendCommit(r.drawServer(region))
 	}
 	split.waitUntilFinished()
-}
-
-func TestRegionIsRestoredAfterASplitWhoseLockWasRemoved(t *testing.T) {
-	skipUnlessLongTestsFit(t)
-	t.Parallel()
-	r, split := startSplitAfterNetChange(t)
-	r.commitWithoutLocks(split)
-	r.client.waitForCalls()
-	for _, lost := range r.regions[regionUS].nodes {
-		lost.cutPower()
-	}
-	r.unblockLinks()
-	err := r.catchFailure(func() { r.restoreRegion(regionUS, nil) })
-	if err != nil {
-		require.ErrorContains(t, err, "differ from the net inflow")
-	}
-	knownbugs.ExpectFailure(t, "restore-counts-inherited-summary-twice", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 // After a split without locks, the sums that eu would relay wait for a backfill. If its
