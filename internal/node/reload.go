@@ -107,6 +107,15 @@ func (r *reloader) reloadFile() {
 	r.setAlarm(cmp.Or(copyErr, err))
 }
 
+// isStored reports whether the file is known to have the running configuration. It does not block, so the event loop may call it.
+func (r *reloader) isStored() bool {
+	if !r.fileMutex.TryLock() {
+		return false
+	}
+	defer r.fileMutex.Unlock()
+	return r.path == "" || r.stored == r.current.Load()
+}
+
 // refreshCopy returns an error whose text does not vary between attempts.
 func (r *reloader) refreshCopy() error {
 	if r.configCopy == nil {
@@ -391,6 +400,7 @@ func (h reloadingHost) Tick() {
 	if proposal := h.reloader.proposal.Swap(nil); proposal != nil {
 		h.ProposeMembership(proposal)
 	}
+	h.ObserveConfigurationFile(h.reloader.isStored())
 	if h.Host.Tick(); h.HasCurrentConfiguration() {
 		h.backend.hasCurrentConfiguration.Store(true)
 	}

@@ -9,8 +9,8 @@ A node with an intact disk needs no peer, so a cut-off region restarts as before
 
 An envelope flag for "my configuration is confirmed" was the other option. It would have needed the wire of version 7, and the existing `can_lead` implies it.
 
-**Left.** A node that is killed within about 250 ms of its first start on an empty disk can have stored its disk's record but not the newer file. Its next start then trusts the installed one until a peer's message.
+An empty disk records its first start only once the node's file has the confirmed configuration. Otherwise a kill in the 250 ms before that write would leave a disk that looks intact, beside the installed file.
 
-**Tests.** `TestNodeOnAnEmptyVolumeIsCurrentOnlyWithItsPeersConfiguration` and `TestNodeWithoutStoredStateTrustsNoTokenOfItsFile`.
+**Tests.** `TestNodeOnAnEmptyVolumeIsCurrentOnlyWithItsPeersConfiguration`, `TestEmptyDiskCountsAsIntactOnlyOnceItsConfigurationIsStored` and `TestNodeWithoutStoredStateTrustsNoTokenOfItsFile`.
 
 **Cost.** A gateway that restarts while its region has no leader takes no change of the configuration, so `token revoke` names it and exits with 1.

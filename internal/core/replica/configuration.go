@@ -31,6 +31,8 @@ type configurationExchange struct {
 	lastCommitted *wire.Membership
 	// isConfirmed is the result of HasCurrentConfiguration.
 	isConfirmed bool
+	// isUnstored means that the node's file lacks a part of the running configuration.
+	isUnstored bool
 }
 
 func (e *configurationExchange) setCluster(cluster *config.Cluster) {
@@ -198,6 +200,13 @@ func (h *Host) exchangeConfiguration(from config.NodeID, envelope *wire.Envelope
 // HasCurrentConfiguration is false from a start without stored state, as is every start of a gateway, until confirmConfiguration. Meanwhile, the
 // configuration may lack a revocation that the node had received before it lost its volume.
 func (h *Host) HasCurrentConfiguration() bool { return h.membership.isConfirmed }
+
+// ObserveConfigurationFile tells the next Tick whether the node's file has the running configuration. A Host without a file needs no call.
+func (h *Host) ObserveConfigurationFile(isStored bool) { h.membership.isUnstored = !isStored }
+
+func (h *Host) hasDurableConfiguration() bool {
+	return h.membership.isConfirmed && !h.membership.isUnstored
+}
 
 // confirmConfiguration looks for a sender with the same configuration that leads, or can lead, and so has a current one itself.
 func (h *Host) confirmConfiguration(from config.NodeID, envelope *wire.Envelope) {

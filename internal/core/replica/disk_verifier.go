@@ -29,6 +29,8 @@ type diskVerifier struct {
 	outbox *outbox.Outbox
 	// skipsCheck is Options.SkipWitnessCheck.
 	skipsCheck bool
+	// hasDurableConfiguration is Host.hasDurableConfiguration.
+	hasDurableConfiguration func() bool
 
 	witnesses, counterparts []config.NodeID
 	secondaryTimer          timing.Timer
@@ -122,6 +124,10 @@ func (v *diskVerifier) isSecondaryWitness(witness config.NodeID) bool {
 func (v *diskVerifier) canBeginStart() bool {
 	check := v.check
 	if v.isDiskSuspect() || v.isReportingRollback() && !v.exposure.isRefuted || len(v.listGroupsBlockingNewDisk()) > 0 {
+		return false
+	}
+	// A disk with a start counts as one whose configuration file is current.
+	if len(v.disk.record.Starts) == 0 && !v.hasDurableConfiguration() {
 		return false
 	}
 	return check.IsVouched(v.Now) || v.skipsCheck && check.HasIncarnation()

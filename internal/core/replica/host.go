@@ -112,6 +112,7 @@ func NewHost(options Options) (*Host, error) {
 	h.ClusterVersion = h.disk.record.FormatVersion
 	h.verifier = &diskVerifier{
 		Context: h.Context, fs: options.FS, disk: h.disk, outbox: h.outbox, skipsCheck: options.SkipWitnessCheck, confirmedGroups: map[int]bool{},
+		hasDurableConfiguration: h.hasDurableConfiguration,
 	}
 	h.repairer = newRepairer(h.Context, &h.options, h.disk, h.outbox, h.shards, h)
 	h.groupNode = &groupNode{

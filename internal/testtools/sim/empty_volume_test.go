@@ -45,3 +45,20 @@ func TestNodeOnAnEmptyVolumeIsCurrentOnlyWithItsPeersConfiguration(t *testing.T)
 		require.True(t, target.process.host.HasCurrentConfiguration(), target.name)
 	}
 }
+
+func TestEmptyDiskCountsAsIntactOnlyOnceItsConfigurationIsStored(t *testing.T) {
+	r, _ := startGatewayRun(t)
+	emptied := r.regions[regionUS].servers[2]
+	emptied.killProcess()
+	emptied.replaceDisk(memfs.New())
+	for _, isStored := range []bool{false, true} {
+		emptied.startProcess()
+		require.False(t, emptied.process.host.HasCurrentConfiguration())
+		emptied.process.host.ObserveConfigurationFile(isStored)
+		r.runFor(5 * time.Second)
+		require.True(t, emptied.process.host.HasCurrentConfiguration())
+		emptied.killProcess()
+	}
+	emptied.startProcess()
+	require.True(t, emptied.process.host.HasCurrentConfiguration())
+}
