@@ -19,8 +19,8 @@ import (
 )
 
 // runCutOutage stops the coordinator of stoppedRegion while us takes depositCount deposits. It returns the most postings that the
-// leader in eu applies in one turn afterwards, and the number of net changes that it applies.
-func runCutOutage(t *testing.T, stoppedRegion, depositCount int, netChangeThreshold uint64) (maxTurnCount, netChangeCount uint64) {
+// leader in eu applies in one turn afterwards, the same for the turns that apply a cut, and the number of net changes that it applies.
+func runCutOutage(t *testing.T, stoppedRegion, depositCount int, netChangeThreshold uint64) (maxTurnCount, maxCutTurnCount, netChangeCount uint64) {
 	t.Parallel()
 	spec, err := workload.Parse([]byte(`{name: idle, accounts: 1, rate: 1, populations: [{name: all, weight: 1, balance: 0, homes: {us: 1}}],
   classes: [{name: unused, kind: deposit, weight: 1, payee: {population: all}, amount: 1}]}`))
@@ -42,27 +42,37 @@ func runCutOutage(t *testing.T, stoppedRegion, depositCount int, netChangeThresh
 	}
 
 	host := r.regions[regionEU].nodes[r.regions[regionEU].placement[0][0].Index()].process.host
-	previous := host.GetLedger(0).History.GetArrivalCount()
+	previous, previousCutNumber := host.GetLedger(0).History.GetArrivalCount(), host.GetLedger(0).History.GetCut().Number
 	r.runUntil(convergenceLimit, func() bool {
 		count := host.GetLedger(0).History.GetArrivalCount()
+		if cutNumber := host.GetLedger(0).History.GetCut().Number; cutNumber != previousCutNumber {
+			maxCutTurnCount, previousCutNumber = max(maxCutTurnCount, count-previous), cutNumber
+		}
 		maxTurnCount, previous = max(maxTurnCount, count-previous), count
 		return false
 	})
 	response := r.callNode(r.drawServer(regionEU), &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: r.traffic.getAccountID(0)})
 	require.Equal(t, fmt.Sprint(depositCount), response.GetAccounts()[0].Balance)
-	return maxTurnCount, host.GetCounters()["nets_applied"]
+	return maxTurnCount, maxCutTurnCount, host.GetCounters()["nets_applied"]
 }
 
 // The threshold is out of reach, as a net change is during an import.
 func TestBacklogOfAnOriginWithoutCutsIsAppliedInParts(t *testing.T) {
-	maxTurnCount, netChangeCount := runCutOutage(t, regionUS, 15_000, 1<<40)
+	maxTurnCount, _, netChangeCount := runCutOutage(t, regionUS, 15_000, 1<<40)
 	require.Less(t, maxTurnCount, uint64(1500))
 	require.Zero(t, netChangeCount)
 }
 
+// The backfill that follows the net change adds arrivals in turns of its own.
+func TestBacklogOfAnOriginWithoutCutsBecomesANetChange(t *testing.T) {
+	_, maxCutTurnCount, netChangeCount := runCutOutage(t, regionUS, 15_000, 8<<10)
+	require.Less(t, maxCutTurnCount, uint64(1500))
+	require.Positive(t, netChangeCount)
+}
+
 func TestRegionWithoutCutsStopsStagingAndTakesANetChange(t *testing.T) {
 	const depositCount = 15_000
-	maxTurnCount, netChangeCount := runCutOutage(t, regionEU, depositCount, 8<<10)
+	maxTurnCount, _, netChangeCount := runCutOutage(t, regionEU, depositCount, 8<<10)
 	require.Less(t, maxTurnCount, uint64(depositCount/3))
 	require.Positive(t, netChangeCount)
 }
