@@ -47,8 +47,10 @@ func init() {
 	linkBugs["TestReplayForwardsEarlierCreditsWithoutAnotherRegionsRestriction"] = []plantedBug{
 		{"second_replay_forwards_later_credit", "", []substitution{{plan, "missing.addTransfer(transfer.payerID, transfer.payeeID, -transfer.amount)", "_ = transfer"}}},
 	}
-	linkBugs["TestReplayRepeatsTheLostForwardingTransfers"] = []plantedBug{
+	linkBugs["TestReplayForwardsUnderNoClosureThatItsRegionHadLacked"] = []plantedBug{
 		{"replay_forwards_to_ambiguous_successor", "", []substitution{{restriction, "return next.region == h.region || next.timestamp <=", "return true || next.timestamp <="}}},
+	}
+	linkBugs["TestReplayRepeatsTheLostForwardingTransfers"] = []plantedBug{
 		{"replay_dates_releases_anew", "", []substitution{{history, "if hold.hold.region == history.region {", "if false {"}}},
 		{"replay_reverses_nothing", "", []substitution{{plan, "amount > 0 && closure != nil {", "amount > 0 && closures[pair] != nil {"}}},
 		{"replay_plans_no_inflow", "", []substitution{{"operator/replay/returning_amount.go", "max(0, inflows[debit.Account])", "0"}}},

@@ -266,6 +266,17 @@ func TestReplayPassesNoFreezeThatWasLiftedInTheOutage(t *testing.T) {
 	})
 }
 
+// us gets the closure only together with the freeze, so it has forwarded nothing in between.
+func TestReplayForwardsUnderNoClosureThatItsRegionHadLacked(t *testing.T) {
+	runClosureScript(t, rightsInUS, func(h *closureHistory) {
+		h.isolateUS()
+		h.confirmClosure(closedID, "eu.closure", firstSuccessorID)
+		h.confirmWrite("deposit", closedID, "us.deposit", "amount: 700")
+		h.confirmWrite("freeze_account", closedID, "eu.freeze", "")
+		require.Empty(t, h.requireAmountsAfterOpening(h.loseUS()))
+	})
+}
+
 func (h *closureHistory) findAccountOnOtherShard(accountID string, excludedIDs ...string) string {
 	return h.accountIDs[slices.IndexFunc(h.accountIDs, func(otherID string) bool {
 		return ids.GetShard(otherID, h.cluster.ShardCount) != ids.GetShard(accountID, h.cluster.ShardCount) && !slices.Contains(excludedIDs, otherID)

@@ -76,7 +76,9 @@ func runRestoreSeedsWith(t *testing.T, options Options, localHistory uint64, tes
 func (r restoreRun) newArchive() *backup.Archive {
 	archive, err := backup.Open(filepath.Join(r.t.TempDir(), "archive"), r.cluster, true)
 	require.NoError(r.t, err)
-	r.t.Cleanup(func() { require.NoError(r.t, archive.Close()) })
+	// A parent test retains the cleanups of its finished subtests, so this one must not refer to the simulation.
+	t := r.t
+	t.Cleanup(func() { require.NoError(t, archive.Close()) })
 	return archive
 }
 
