@@ -3674,6 +3674,8 @@ type LinkStatus struct {
 	HasExpiryBacklog bool `protobuf:"varint,30,opt,name=has_expiry_backlog,json=hasExpiryBacklog,proto3" json:"has_expiry_backlog,omitempty"`
 	// Regions that echo none of the sender's probes. An earlier release sets none and ignores it.
 	SilentMask uint32 `protobuf:"varint,40,opt,name=silent_mask,json=silentMask,proto3" json:"silent_mask,omitempty"`
+	// Cluster version 7. The age, in nanoseconds, of the oldest evidence for silent_mask.
+	SilenceAge int64 `protobuf:"varint,190,opt,name=silence_age,json=silenceAge,proto3" json:"silence_age,omitempty"`
 	// Cluster version 6. The sender's coverage of the receiver's postings, and whether it requests a status whenever the receiver's of its own rises.
 	Coverage       *Coverage `protobuf:"bytes,90,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	AwaitsCoverage bool      `protobuf:"varint,91,opt,name=awaits_coverage,json=awaitsCoverage,proto3" json:"awaits_coverage,omitempty"`
@@ -3826,6 +3828,13 @@ func (x *LinkStatus) GetHasExpiryBacklog() bool {
 func (x *LinkStatus) GetSilentMask() uint32 {
 	if x != nil {
 		return x.SilentMask
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetSilenceAge() int64 {
+	if x != nil {
+		return x.SilenceAge
 	}
 	return 0
 }
@@ -4935,7 +4944,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x12\n" +
 	"\x04rise\x18\x03 \x01(\x12R\x04rise\x12\x19\n" +
-	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\xad\x06\n" +
+	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\xcf\x06\n" +
 	"\n" +
 	"LinkStatus\x12*\n" +
 	"\x10latest_timestamp\x18\xd2\x01 \x01(\x06R\x0flatestTimestamp\x12\x16\n" +
@@ -4958,7 +4967,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMask\x12,\n" +
 	"\x12has_expiry_backlog\x18\x1e \x01(\bR\x10hasExpiryBacklog\x12\x1f\n" +
 	"\vsilent_mask\x18( \x01(\rR\n" +
-	"silentMask\x123\n" +
+	"silentMask\x12 \n" +
+	"\vsilence_age\x18\xbe\x01 \x01(\x03R\n" +
+	"silenceAge\x123\n" +
 	"\bcoverage\x18Z \x01(\v2\x17.escrowdb.wire.CoverageR\bcoverage\x12'\n" +
 	"\x0fawaits_coverage\x18[ \x01(\bR\x0eawaitsCoverageJ\x04\b\v\x10\fJ\x04\b\x0e\x10\x11\"\xb7\x03\n" +
 	"\rCatchUpStatus\x12\x16\n" +

@@ -3498,6 +3498,13 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x91
 	}
+	if m.SilenceAge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceAge))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.AwaitsCoverage {
 		i--
 		if m.AwaitsCoverage {
@@ -5718,6 +5725,9 @@ func (m *LinkStatus) SizeVT() (n int) {
 	}
 	if m.AwaitsCoverage {
 		n += 3
+	}
+	if m.SilenceAge != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SilenceAge))
 	}
 	if m.LatestTimestamp != 0 {
 		n += 10
@@ -14968,6 +14978,25 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsCoverage = bool(v != 0)
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceAge", wireType)
+			}
+			m.SilenceAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 210:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatestTimestamp", wireType)
@@ -25364,6 +25393,25 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsCoverage = bool(v != 0)
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceAge", wireType)
+			}
+			m.SilenceAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 210:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatestTimestamp", wireType)

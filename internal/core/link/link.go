@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -277,7 +278,9 @@ func (t *Table) sendStatus(region int, fillStatus func(region int, status *wire.
 			message.Status.DirectMask |= 1 << other
 		}
 		if t.peers[other].silentTime > 0 {
-			message.Status.SilentMask |= 1 << other
+			if message.Status.SilentMask |= 1 << other; t.turn.ClusterVersion >= version.V7 {
+				message.Status.SilenceAge = max(message.Status.SilenceAge, int64(t.turn.Now-t.peers[other].silentTime))
+			}
 		}
 		if t.turn.Now < t.peers[other].ackExpiryTime {
 			message.Status.AnsweringMask |= 1 << other

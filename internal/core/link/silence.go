@@ -6,6 +6,10 @@ import "time"
 // It lets a third region report a heal of its own link: a probe interval, and one and a half round trips of 250 ms.
 const probedTimeout = 500 * time.Millisecond
 
+// silenceReportDelay is what such a report may take beyond the third region's LinkStatus.SilenceAge. That exceeds probedTimeout only if its
+// probes pass a proxy.
+const silenceReportDelay = 70 * time.Millisecond
+
 // pollProbes updates silentTime. A change goes to the other peers at once.
 func (t *Table) pollProbes(region int) {
 	peer, silentTime := &t.peers[region], time.Duration(0)
@@ -42,7 +46,9 @@ func (t *Table) hasWaitedFor(region int, startTime time.Duration) bool {
 		return false
 	}
 	for relay := range t.peers {
-		if t.IsMember(relay) && t.IsReceiving(relay) && !HasRegion(t.peers[relay].status.GetSilentMask(), region) {
+		status := t.peers[relay].status
+		mayHaveLink := !HasRegion(status.GetSilentMask(), region) || waited < time.Duration(status.GetSilenceAge())+silenceReportDelay
+		if t.IsMember(relay) && t.IsReceiving(relay) && mayHaveLink {
 			return false
 		}
 	}
