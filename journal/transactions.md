@@ -87,6 +87,7 @@ of half of them is constant unless a snapshot splits a transaction. 24 seeds und
 ## Limits
 
 - A freeze at first [did not wait](bugs/freeze-misses-reserved-transaction.md) for a transaction that had already reserved the account's money.
+- Each payer's amount rests on its own instant. Only [a refusal](bugs/covered-overdraft-refused.md) is proved for all of them at one.
 - Each payer of a chain of remainders that falls short waits for its own barrier, one after the other. A long chain may need a retry.
 - The audit's `payment_count` counts a transaction once for each payer that it has debited.
 

@@ -106,7 +106,7 @@ const (
 	// account, payment_id, amount (the maximum), local_only, terms.reservation; returns reservation. A replay has the whole part in payees
 	// and terms, and gets no reservation if that is in effect.
 	Operation_RESERVE Operation = 91
-	// account, terms.related_id (the transaction), terms.reservation.id.
+	// account, terms.related_id (the transaction), terms.reservation.id, optionally terms.reservation.returned_amounts.
 	Operation_RELEASE_RESERVATION Operation = 92
 	// account (the first payer), terms.reservation.id; returns reservation if a decision may still use it, and otherwise credit_offset if
 	// terms.reservation.payer_id is set.
@@ -1204,11 +1204,13 @@ type Reservation struct {
 	IsInEffect    bool                   `protobuf:"varint,4,opt,name=is_in_effect,json=isInEffect,proto3" json:"is_in_effect,omitempty"`
 	// How long ago the transaction arrived at its decider. The wait for unreachable regions counts from then.
 	AgeMs uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// These two need cluster version 7.
-	PayerId       string       `protobuf:"bytes,6,opt,name=payer_id,json=payerId,proto3" json:"payer_id,omitempty"`
-	HistoryMark   *HistoryMark `protobuf:"bytes,7,opt,name=history_mark,json=historyMark,proto3" json:"history_mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The remaining fields need cluster version 7.
+	PayerId     string       `protobuf:"bytes,6,opt,name=payer_id,json=payerId,proto3" json:"payer_id,omitempty"`
+	HistoryMark *HistoryMark `protobuf:"bytes,7,opt,name=history_mark,json=historyMark,proto3" json:"history_mark,omitempty"`
+	// The borrowed_amounts of a refused transaction.
+	ReturnedAmounts []int64 `protobuf:"varint,8,rep,packed,name=returned_amounts,json=returnedAmounts,proto3" json:"returned_amounts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Reservation) Reset() {
@@ -1290,6 +1292,13 @@ func (x *Reservation) GetHistoryMark() *HistoryMark {
 	return nil
 }
 
+func (x *Reservation) GetReturnedAmounts() []int64 {
+	if x != nil {
+		return x.ReturnedAmounts
+	}
+	return nil
+}
+
 // HistoryMark is the length of a shard's applied history, which is the same on all its replicas.
 type HistoryMark struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1352,9 +1361,11 @@ type ReservationOutcome struct {
 	// The decision must be dated after it.
 	Clock uint64 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Set unless the whole amount is reserved. Cluster version 7.
-	HistoryMark   *HistoryMark `protobuf:"bytes,5,opt,name=history_mark,json=historyMark,proto3" json:"history_mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryMark *HistoryMark `protobuf:"bytes,5,opt,name=history_mark,json=historyMark,proto3" json:"history_mark,omitempty"`
+	// By region, the rights that the reservation has borrowed. Cluster version 7.
+	BorrowedAmounts []int64 `protobuf:"varint,6,rep,packed,name=borrowed_amounts,json=borrowedAmounts,proto3" json:"borrowed_amounts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReservationOutcome) Reset() {
@@ -1418,6 +1429,13 @@ func (x *ReservationOutcome) GetClock() uint64 {
 func (x *ReservationOutcome) GetHistoryMark() *HistoryMark {
 	if x != nil {
 		return x.HistoryMark
+	}
+	return nil
+}
+
+func (x *ReservationOutcome) GetBorrowedAmounts() []int64 {
+	if x != nil {
+		return x.BorrowedAmounts
 	}
 	return nil
 }
@@ -3331,7 +3349,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12%\n" +
 	"\x0ecandidate_mask\x18\x03 \x01(\rR\rcandidateMask\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xf6\x01\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xa1\x02\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -3341,16 +3359,18 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"isInEffect\x12\x15\n" +
 	"\x06age_ms\x18\x05 \x01(\rR\x05ageMs\x12\x19\n" +
 	"\bpayer_id\x18\x06 \x01(\tR\apayerId\x12=\n" +
-	"\fhistory_mark\x18\a \x01(\v2\x1a.escrowdb.wire.HistoryMarkR\vhistoryMark\"\\\n" +
+	"\fhistory_mark\x18\a \x01(\v2\x1a.escrowdb.wire.HistoryMarkR\vhistoryMark\x12)\n" +
+	"\x10returned_amounts\x18\b \x03(\x03R\x0freturnedAmounts\"\\\n" +
 	"\vHistoryMark\x12#\n" +
 	"\rarrival_count\x18\x01 \x01(\x04R\farrivalCount\x12(\n" +
-	"\x10net_change_count\x18\x02 \x01(\x04R\x0enetChangeCount\"\xd3\x01\n" +
+	"\x10net_change_count\x18\x02 \x01(\x04R\x0enetChangeCount\"\xfe\x01\n" +
 	"\x12ReservationOutcome\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12-\n" +
 	"\x12rights_unreachable\x18\x02 \x01(\bR\x11rightsUnreachable\x12!\n" +
 	"\famount_limit\x18\x03 \x01(\fR\vamountLimit\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x06R\x05clock\x12=\n" +
-	"\fhistory_mark\x18\x05 \x01(\v2\x1a.escrowdb.wire.HistoryMarkR\vhistoryMark\"\xe8\x02\n" +
+	"\fhistory_mark\x18\x05 \x01(\v2\x1a.escrowdb.wire.HistoryMarkR\vhistoryMark\x12)\n" +
+	"\x10borrowed_amounts\x18\x06 \x03(\x03R\x0fborrowedAmounts\"\xe8\x02\n" +
 	"\x0eStatementQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +

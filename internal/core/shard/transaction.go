@@ -127,14 +127,16 @@ func (l *Leader) finishTransactionStep(operation *call.Operation, result *ledger
 	case decision != nil:
 		l.finishDecision(operation, decision, result)
 	case result.Outcome == ledger.Decided && result.Reservation != nil:
-		l.borrower.DequeueDebit(operation)
 		outcome := &wire.ReservationOutcome{
 			Amount: result.Reservation.Amount, RightsUnreachable: result.Reservation.RightsUnreachable, AmountLimit: result.Reservation.AmountLimit,
 			Clock: result.Timestamp,
 		}
-		if outcome.Amount < operation.Amount && l.turn.ClusterVersion >= version.V7 {
-			outcome.HistoryMark = l.ledger.GetHistoryMark()
+		if l.turn.ClusterVersion >= version.V7 {
+			if outcome.BorrowedAmounts = l.borrower.ListBorrowedAmounts(operation, outcome.Amount); outcome.Amount < operation.Amount {
+				outcome.HistoryMark = l.ledger.GetHistoryMark()
+			}
 		}
+		l.borrower.DequeueDebit(operation)
 		l.reply(operation, &wire.Response{Reason: result.Refusal, CrossRegion: l.hasWaitedForPeer(operation), Reservation: outcome})
 	default:
 		return false
@@ -210,6 +212,9 @@ func (l *Leader) serveBalanceBound(operation *call.Operation) {
 func (l *Leader) serveRelease(operation *call.Operation) {
 	if key, exists := l.ledger.Accounts.FindAccount([]byte(operation.Account)); exists {
 		l.participant.ProposeRelease(key, l.getRelatedName(operation), operation.Terms.GetReservation().GetId())
+		if returned := operation.Terms.GetReservation().GetReturnedAmounts(); len(returned) > 0 {
+			l.placer.ReturnRights(key, returned)
+		}
 	}
 	l.reply(operation, new(wire.Response))
 }
@@ -228,10 +233,10 @@ func (l *Leader) serveReservationCheck(operation *call.Operation) {
 }
 
 // replyAfterDecider reports whether it has taken over the lookup of a part that another shard has issued. Only that shard can wait for
-// the transaction's credits, which a refund must follow. If a summary hides the first part, they were committed long ago.
+// the transaction's credits, which a refund must follow. They are committed once a cut covers them, and long ago if a summary hides the first part.
 func (l *Leader) replyAfterDecider(operation *call.Operation, response *wire.Response) bool {
 	list := response.Payment.GetTransaction().GetLegs()
-	if len(list) == 0 || l.turn.GetShard(list[0].From) == l.shard {
+	if len(list) == 0 || l.turn.GetShard(list[0].From) == l.shard || l.ledger.History.GetCut().Vector[l.turn.Region] >= response.Timestamp {
 		return false
 	}
 	lookup := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: list[0].From, PaymentId: operation.PaymentId}

@@ -347,10 +347,16 @@ func (l *Leader) findOutcome(operation *call.Operation) (*wire.Response, error) 
 	return response, nil
 }
 
+// setPayeeShards leaves the keys of a lookup unknown, so that it waits for every credit, which a refund must follow. A retry waits only for
+// those to watched accounts, like its first attempt.
 func (l *Leader) setPayeeShards(operation *call.Operation, payees []*pb.Payee) {
 	operation.ResolvedPayees = nil
 	for _, payee := range payees {
-		operation.ResolvedPayees = append(operation.ResolvedPayees, ledger.Payee{Shard: l.turn.GetShard(payee.To), Key: credit.UnknownKey})
+		resolved, found := l.directory.FindPayee(payee.To)
+		if !found || !operation.IsWrite() {
+			resolved = ledger.Payee{Shard: l.turn.GetShard(payee.To), Key: credit.UnknownKey}
+		}
+		operation.ResolvedPayees = append(operation.ResolvedPayees, resolved)
 	}
 }
 

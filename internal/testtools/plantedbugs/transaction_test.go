@@ -78,6 +78,15 @@ func init() {
 		"TestEveryAnswerOfARefusedTransactionHasOneCrossRegion": {
 			{"decision_counts_unused_borrow", "", []substitution{{"core/shard/write.go", "operation.Operation != wire.Operation_TRANSACTION && l.deferred", "l.deferred"}}},
 		},
+		"TestRefusedTransactionReturnsItsRights": {
+			{"refusal_keeps_borrowed_rights", "", []substitution{{"core/shard/transaction.go", "l.placer.ReturnRights(key, returned)", ""}}},
+		},
+		"TestRetryOfATransactionNeedsNoShardOfAPayee": {
+			{"retry_awaits_every_credit", "", []substitution{{"core/shard/write.go", "if !found || !operation.IsWrite() {", "if !found || true {"}}},
+		},
+		"TestRefundToALaterPayerNeedsNoShardOfTheFirst": {
+			{"lookup_always_asks_decider", "", []substitution{{"core/shard/transaction.go", " || l.ledger.History.GetCut().Vector[l.turn.Region] >= response.Timestamp {", " {"}}},
+		},
 		"TestSweepMovesNoLessThanTheLowestBalance": {
 			{"shortfall_omits_drawdown", "", []substitution{{"core/shard/borrow/shortfall.go", " + max(0, b.getDrawdown(debit))", ""}}},
 		},

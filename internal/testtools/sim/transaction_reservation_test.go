@@ -140,3 +140,22 @@ func TestPendingCreditsReadOfAReservedAccountNeedsNoOtherShard(t *testing.T) {
 		require.Nil(t, r.awaitResult(read).GetError())
 	}
 }
+
+func TestRetryOfATransactionNeedsNoShardOfAPayee(t *testing.T) {
+	r, accountIDs := startShardOutage(t, func(*clockRun, []string) {})
+	transaction := fmt.Sprintf(`{"create_transaction": {"id": "us.t", "legs": [{"from": %q, "to": %[3]q, "amount": 1}, {"from": %[2]q, "to": %[3]q, "amount": 1}]}}`,
+		accountIDs[0], accountIDs[1], accountIDs[2])
+	for range 2 {
+		require.Equal(t, "none", r.getOutcome(regionUS, transaction))
+	}
+}
+
+func TestRefundToALaterPayerNeedsNoShardOfTheFirst(t *testing.T) {
+	r, accountIDs := startShardOutage(t, func(r *clockRun, accountIDs []string) {
+		r.executeOperation(regionUS, `{"create_transaction": {"id": "us.t", "legs": [{"from": %[3]q, "to": %[1]q, "amount": 1}, {"from": %[2]q, "to": %[1]q, "amount": 1}]}}`,
+			accountIDs[0], accountIDs[1], accountIDs[2])
+		r.runFor(time.Second)
+	})
+	refund := fmt.Sprintf(`{"refund": {"account_id": %q, "id": "us.refund", "payer": %q, "payment_id": "us.t", "amount": 1}}`, accountIDs[0], accountIDs[1])
+	require.Equal(t, "none", r.getOutcome(regionUS, refund))
+}

@@ -136,3 +136,36 @@ func TestShortfallInAPartitionLeavesNoKnownMoney(t *testing.T) {
 	r.runFor(convergenceLimit)
 	require.EqualValues(t, 1000, r.executeOperation(regionUS, "%s", sweep).GetWrite().GetTransaction().Legs[0].Amount)
 }
+
+// startRefusedOverdraft returns a payer with all its rights in eu, and a transaction in us that borrows them and is then refused.
+func startRefusedOverdraft(t *testing.T) (r *clockRun, overdraft *pendingResult) {
+	r = startClockRun(t, 2)
+	r.executeOperation(regionEU, `{"create_account": {"id": "eu.alice", "currency": "USD", "opening_balance": 1000}}`)
+	creditID := r.openPlacedAccount(regionUS, 50)
+	r.runFor(2 * time.Second)
+	require.Equal(t, "1000", r.getRights("eu.alice", "eu"))
+	overdraft = r.sendText(regionUS, server.DefaultTimeout, "%s", r.formatOverdraft("eu.alice", creditID, 2000))
+	r.runUntil(time.Second, func() bool { return r.getRights("eu.alice", "eu") == "0" })
+	return r, overdraft
+}
+
+// getRights returns the share of regionName, as eu knows it.
+func (r *clockRun) getRights(accountID, regionName string) string {
+	return r.awaitResult(r.sendText(regionEU, server.DefaultTimeout, `{"get_account": {"id": %q}}`, accountID)).GetAccount().GetRights()[regionName]
+}
+
+func TestRefusedTransactionReturnsItsRights(t *testing.T) {
+	r, overdraft := startRefusedOverdraft(t)
+	require.Equal(t, "insufficient_funds", r.awaitWrite(overdraft).Reason.String())
+	r.runFor(300 * time.Millisecond)
+	require.Equal(t, "none", r.getOutcome(regionEU, `{"withdraw": {"account_id": "eu.alice", "id": "eu.cash", "amount": 1000, "local_only": true}}`))
+}
+
+// The region eu cannot know whether us spends the rights that it has granted, so no fix can confirm this withdrawal.
+func TestPartitionKeepsTheRightsOfARefusedTransaction(t *testing.T) {
+	r, overdraft := startRefusedOverdraft(t)
+	r.runFor(100 * time.Millisecond)
+	r.setBlockedCount(regionEU, 1)
+	require.Equal(t, "rights_unavailable", r.getOutcome(regionEU, `{"withdraw": {"account_id": "eu.alice", "id": "eu.cash", "amount": 100}}`))
+	require.NotEqual(t, pb.Status_confirmed, r.awaitResult(overdraft).GetWrite().GetStatus())
+}

@@ -173,6 +173,8 @@ type waitingDebit struct {
 	isWatchedSinceTicket bool
 	// isRenewed means that a drawdown has been too large for a refusal.
 	isRenewed bool
+	// peakShares is nil unless this is a reservation. It has this region's share at the first review, and each other's highest since.
+	peakShares *rights.Amounts
 	// isExclusive means that no later debit may overtake this one; see claimRights.
 	isExclusive bool
 	// number is the Borrower's debitCount at the debit's arrival.

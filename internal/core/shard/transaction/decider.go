@@ -65,6 +65,8 @@ type attempt struct {
 	Decision
 	// payers is in the order of legs.SortPayers.
 	payers []payer
+	// borrowedAmounts has, by payer, those of its last reservation that has borrowed.
+	borrowedAmounts map[string][]int64
 	// repeats are later calls with the same ID. They start over when this one ends.
 	repeats []*call.Operation
 	// yieldTime is 0 while the attempt has no reservation.
@@ -236,9 +238,19 @@ func (d *Decider) requestReservation(a *attempt, p *payer, demand legs.Demand) {
 		if p.reservationID == id {
 			d.receiveReservation(a, p, response)
 		} else if response.Code == wire.Code_OK && response.Reason == pb.Reason_none && response.Reservation != nil {
-			d.sendRelease(request.Account, request.PaymentId, id) // It may have followed the first release.
+			a.recordBorrowedAmounts(p, response)
+			d.sendRelease(a, p, id) // It may have followed the first release.
 		}
 	})
+}
+
+func (a *attempt) recordBorrowedAmounts(p *payer, response *wire.Response) {
+	if amounts := response.Reservation.GetBorrowedAmounts(); len(amounts) > 0 {
+		if a.borrowedAmounts == nil {
+			a.borrowedAmounts = map[string][]int64{}
+		}
+		a.borrowedAmounts[p.accountID] = amounts
+	}
 }
 
 // acceptResponse reports whether a step has succeeded, and otherwise ends the attempt.
@@ -256,6 +268,7 @@ func (d *Decider) receiveReservation(a *attempt, p *payer, response *wire.Respon
 	if !d.acceptResponse(a, response) {
 		return
 	}
+	a.recordBorrowedAmounts(p, response)
 	p.historyMark = response.Reservation.GetHistoryMark()
 	if p.state, p.amount = payerReserved, response.Reservation.GetAmount(); response.Reservation == nil || response.Reason != pb.Reason_none {
 		d.forgetReservation(p)
@@ -280,9 +293,9 @@ func (d *Decider) refuseAttempt(a *attempt, refusal pb.Reason, legIndex int) {
 		d.endWithoutDecision(a, newReplayFailure(a.operation, pb.ReplayOutcome_unfunded, "leg %d fails with %v", legIndex, refusal))
 		return
 	}
-	d.releaseAll(a)
 	a.Transaction = legs.CopyRequest(a.Transaction)
 	a.Transaction.RefusedLeg = new(uint32(legIndex))
+	d.releaseAll(a)
 	d.proposeDecision(a, refusal)
 }
 
@@ -340,15 +353,26 @@ func (d *Decider) releaseAll(a *attempt) {
 }
 
 func (d *Decider) releaseReservation(a *attempt, p *payer) {
-	if p.state = payerIdle; p.reservationID != 0 {
-		d.sendRelease(p.accountID, a.operation.PaymentId, p.reservationID)
+	if p.state = payerIdle; p.reservationID != 0 || len(a.getReturnedAmounts(p)) > 0 {
+		d.sendRelease(a, p, p.reservationID)
 		d.forgetReservation(p)
 	}
 }
 
-func (d *Decider) sendRelease(accountID, paymentID string, id uint64) {
-	terms := &wire.Terms{RelatedId: paymentID, Reservation: &wire.Reservation{Id: id}}
-	d.CallShard(&wire.Request{Operation: wire.Operation_RELEASE_RESERVATION, Account: accountID, Terms: terms}, d.Now+controlTimeout, func(*wire.Response) {})
+// getReturnedAmounts is nil unless the transaction is refused, since any other attempt or its retry still needs the rights.
+func (a *attempt) getReturnedAmounts(p *payer) []int64 {
+	if a.Transaction.RefusedLeg == nil {
+		return nil
+	}
+	return a.borrowedAmounts[p.accountID]
+}
+
+func (d *Decider) sendRelease(a *attempt, p *payer, id uint64) {
+	terms := &wire.Terms{RelatedId: a.operation.PaymentId, Reservation: &wire.Reservation{Id: id, ReturnedAmounts: a.getReturnedAmounts(p)}}
+	if terms.Reservation.ReturnedAmounts != nil {
+		delete(a.borrowedAmounts, p.accountID)
+	}
+	d.CallShard(&wire.Request{Operation: wire.Operation_RELEASE_RESERVATION, Account: p.accountID, Terms: terms}, d.Now+controlTimeout, func(*wire.Response) {})
 }
 
 // SweepAttempts makes the attempts yield that have waited too long. None needs to expire, since each of its calls does.
