@@ -333,7 +333,10 @@ func (t *randomTraffic) sendChangedBody(sent *payment) {
 	changed := sent.Write
 	if changed.Amount, changed.Legs = changed.Amount+1, nil; sent.IsTransaction() {
 		changed.Terms = &checker.Terms{Legs: slices.Clone(sent.Terms.Legs)}
-		changed.Terms.Legs[0].Amount++
+		// Once a restore has lost the original, the changed body is a new write. It must then keep the sum of the exchange accounts too.
+		if changed.Terms.Legs[0].Amount++; t.exchange.contains(sent.Account) {
+			changed.Terms.Legs[1].Amount++
+		}
 	}
 	operation := t.s.checker.BuildOperation(changed)
 	t.s.sendOperation(t.drawRegion(), operation, "", server.DefaultTimeout, func(attempt checker.Attempt, result *pb.Result) {
