@@ -18,6 +18,8 @@ const (
 	// maxRequestsPerIteration keeps a backlog of client requests from delaying Raft messages and ticks. On a
 	// saturated node, iterations grow until they reach it, so it must keep them well below the election timeout.
 	maxRequestsPerIteration = 1 << 9
+	// maxGatewaySizePerIteration does the same for the gateways' frames. It is the size of about as many calls.
+	maxGatewaySizePerIteration = 48 << 10
 	// maxPartSize is the number of requests that one client gets in its turn, while more wait than an iteration takes.
 	maxPartSize = 1 << 6
 )
@@ -26,6 +28,8 @@ type frame struct {
 	from    config.NodeID
 	payload []byte
 }
+
+func (f frame) getSize() int { return frameOverhead + len(f.payload) }
 
 // completion is the result of scheduled disk work.
 type completion struct {
@@ -68,6 +72,9 @@ type inbox struct {
 	frameSize         int
 	requestCount      int
 	droppedFrameCount uint64
+	// gatewayFrames has those from gateways, by sender. Their size, gatewaySize, has a limit of its own, so they displace no Raft message.
+	gatewayFrames fairqueue.Queue[config.NodeID, frame]
+	gatewaySize   int
 }
 
 func newInbox() *inbox { return &inbox{ready: make(chan struct{}, 1)} }
@@ -83,16 +90,20 @@ func (i *inbox) signalLocked() {
 }
 
 // addFrame drops the frame if the queue is full.
-func (i *inbox) addFrame(from config.NodeID, payload []byte) {
+func (i *inbox) addFrame(from config.NodeID, payload []byte, isFromGateway bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	size := frameOverhead + len(payload)
-	if i.frameSize+size > maxQueuedFrameSize {
+	switch added := (frame{from, payload}); {
+	case isFromGateway && i.gatewaySize+added.getSize() <= maxQueuedFrameSize:
+		i.gatewaySize += added.getSize()
+		i.gatewayFrames.AddItem(from, added)
+	case !isFromGateway && i.frameSize+added.getSize() <= maxQueuedFrameSize:
+		i.frameSize += added.getSize()
+		i.queued.frames = append(i.queued.frames, added)
+	default:
 		i.droppedFrameCount++
 		return
 	}
-	i.frameSize += size
-	i.queued.frames = append(i.queued.frames, frame{from, payload})
 	i.signalLocked()
 }
 
@@ -132,10 +143,22 @@ func (i *inbox) takeInputs(batch *inputs) {
 	case <-i.ready:
 	default:
 	}
+	i.takeGatewayFramesLocked(batch)
 	if i.backlog.CountItems() == 0 && i.requestCount <= maxRequestsPerIteration {
 		i.requestCount = 0
 	} else {
 		i.takeInTurnLocked(batch)
+	}
+}
+
+// takeGatewayFramesLocked appends frames from each gateway in turn to those of batch.
+func (i *inbox) takeGatewayFramesLocked(batch *inputs) {
+	for endSize := max(0, i.gatewaySize-maxGatewaySizePerIteration); i.gatewaySize > endSize; {
+		next := i.gatewayFrames.TakeItem()
+		batch.frames, i.gatewaySize = append(batch.frames, next), i.gatewaySize-next.getSize()
+	}
+	if i.gatewaySize > 0 {
+		i.signalLocked()
 	}
 }
 

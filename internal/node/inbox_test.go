@@ -37,3 +37,22 @@ func TestBacklogOfOneClientDelaysNoOtherByAnIteration(t *testing.T) {
 	}
 	require.Zero(t, queue.requestCount)
 }
+
+func TestBacklogOfGatewayFramesDelaysNoOtherFrameByAnIteration(t *testing.T) {
+	const frameCount, frameSize, busyGateway, lightGateway, follower = 100, maxGatewaySizePerIteration / 4, 1, 2, 3
+	queue := newInbox()
+	for range frameCount {
+		queue.addFrame(busyGateway, make([]byte, frameSize), true)
+	}
+	var batch inputs
+	for takenCount := 0; takenCount < frameCount; takenCount += len(batch.frames) - 2 {
+		require.Len(t, queue.ready, 1)
+		queue.addFrame(lightGateway, nil, true)
+		queue.addFrame(follower, nil, false)
+		queue.takeInputs(&batch)
+		require.EqualValues(t, follower, batch.frames[0].from)
+		require.Contains(t, batch.frames, frame{from: lightGateway})
+		require.LessOrEqual(t, len(batch.frames), 2+maxGatewaySizePerIteration/frameSize)
+	}
+	require.Empty(t, queue.ready)
+}

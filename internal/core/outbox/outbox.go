@@ -52,6 +52,8 @@ type Outbox struct {
 
 	// busyGateways lists the links that set turn.Pacing.BatchInterval.
 	busyGateways []*gatewayLink
+	// unacknowledgedPeers includes the peers whose callExchange has an acknowledgement to send.
+	unacknowledgedPeers []*peer
 }
 
 // peer is the state for one other node.
@@ -64,6 +66,7 @@ type peer struct {
 	route *proxyRoute
 	// gateway is nil for most peers.
 	gateway *gatewayLink
+	calls   callExchange
 }
 
 type outboxLane struct {
@@ -191,6 +194,7 @@ func (o *Outbox) ObserveEnvelope(from config.NodeID, envelope *wire.Envelope) {
 	if source.saturation = float64(min(envelope.SaturationPercent, 100)) / 100; source.gateway != nil {
 		o.observeGatewayLink(source, envelope)
 	}
+	o.observeCallTimes(source, envelope)
 	if envelope.RouteStatus != nil {
 		o.receiveRouteStatus(source, envelope.RouteStatus)
 	}
@@ -215,6 +219,7 @@ func (o *Outbox) Flush(fillHeader func(to config.NodeID, bulk bool, envelope *wi
 		o.updateSpacing()
 		o.updateBatchInterval()
 	}
+	o.openAcknowledgements()
 	// A commit waits for these, so they leave first.
 	for _, lane := range o.pending {
 		if o.hasShardRaftMessage(lane) {
@@ -277,6 +282,7 @@ func (o *Outbox) sendLane(lane *outboxLane) {
 	}
 	if !lane.isBulk {
 		envelope.RouteStatus = lane.peer.route.takeStatus(o.turn.Now)
+		o.stampCallTimes(&lane.peer.calls, envelope)
 	}
 	o.sendEnvelope(lane, envelope)
 	if !o.isRemote(lane.peer.node) && lane.peer.gateway == nil && !lane.isUnpaced {

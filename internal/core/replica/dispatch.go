@@ -39,6 +39,7 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 			h.shards[grant.Shard].ReceiveBackfillGrant(grant)
 		}
 	}
+	h.Counters["expired_calls"] += uint64(envelope.RemoveExpiredCalls(h.Now))
 	for index, received := range envelope.Calls {
 		if index%accounts.PrefetchBatchSize == 0 {
 			shard.PrefetchCalls(h.directory, envelope.Calls[index:])

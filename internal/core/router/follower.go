@@ -14,7 +14,7 @@ import (
 // NOT_LEADER leaves the call to it.
 func (r *Router) callFollower(follower config.NodeID, shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) {
 	call, envelope := r.addCall(shard, request, deadline, index, done), r.outbox.GetEnvelope(follower, false)
-	call.resendTime = r.turn.Now + ResendInterval
+	call.replica, call.sendTime, call.isSent, call.resendTime = follower, r.turn.Now, true, r.turn.Now+ResendInterval
 	envelope.Calls = append(envelope.Calls, &wire.Call{
 		Id: call.id, Shard: uint32(shard), TimeoutMs: r.turn.GetRemainingMilliseconds(deadline), Request: request,
 	})

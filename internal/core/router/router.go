@@ -22,10 +22,12 @@ const (
 	maxExpiryLead = SweepInterval + timing.TickInterval
 	// ResendInterval repeats a call in case it or its reply was lost. Every call is idempotent.
 	ResendInterval = 700 * time.Millisecond
+	// declinedResendInterval applies instead after NOT_LEADER, and while a call waits for its acknowledgement.
+	declinedResendInterval = 5 * SweepInterval
 	// resendsPerStep of the calls that waited for a new leader take it as long as a step is charged. All at once, they would
 	// delay the other shards of its node (journal/failover.md).
 	resendsPerStep = 8
-	slotBits       = 24
+	slotBits       = wire.CallSlotBits
 	// The slots are sparse if they exceed minTrimmedSlotCount, and maxSlotsPerCall for each pending call.
 	minTrimmedSlotCount, maxSlotsPerCall = 64, 8
 	// slotsPerBlock slots share one element of Router.checkTimes.
@@ -44,9 +46,19 @@ type pendingCall struct {
 	deadline, resendTime time.Duration
 	isBlocked            bool
 	isTimed              bool
-	// A session read was last sent to replica. nextReplica is an index into the result of appendReplicas.
-	replica     config.NodeID
+	// The call was last sent to replica, at sendTime. isSent is false if no leader was known then, or if replica has declined it.
+	replica  config.NodeID
+	sendTime time.Duration
+	isSent   bool
+	// nextReplica is, for a session read, an index into the result of appendReplicas.
 	nextReplica uint8
+	// window is nil unless the call counts toward one, or waits in its queue. isQueued tells which.
+	window   *callWindow
+	isQueued bool
+	// releaseTime is when the call left that queue, and otherwise startTime.
+	releaseTime time.Duration
+	// replyCount is that of window at releaseTime.
+	replyCount uint32
 	// restoreCount is that of the configuration under which the request's token, if any, was valid.
 	restoreCount uint32
 	// client is that of the request, which carries it only from cluster version 6.
@@ -75,13 +87,18 @@ type Router struct {
 	// awaitedReplicas has, for each node that has sent nothing since a session read went to it, the sweepCount at the first.
 	awaitedReplicas map[config.NodeID]uint64
 	sweepCount      uint64
+	// windows is indexed by getWindowIndex. limitedWindows lists those of them that have a limit.
+	windows, limitedWindows []*callWindow
+	// probeCounts has, by shard, the number of calls that were repeated without an acknowledgement since the last tick of probeTimer.
+	probeCounts map[int]int
+	probeTimer  timing.Timer
 }
 
 // New returns a Router without calls.
 func New(environment Environment, messages *outbox.Outbox) *Router {
 	return &Router{
 		turn: environment, outbox: messages, sequence: environment.Random.Uint64(), admission: admission{limit: maxPendingCalls},
-		awaitedReplicas: map[config.NodeID]uint64{},
+		awaitedReplicas: map[config.NodeID]uint64{}, probeCounts: map[int]int{},
 	}
 }
 
@@ -109,7 +126,7 @@ func (r *Router) addCall(shard int, request *wire.Request, deadline time.Duratio
 	r.sequence++
 	r.slots[slot] = pendingCall{
 		id: 1<<63 | r.sequence<<slotBits | uint64(slot), request: request, shard: shard, index: index, done: done,
-		startTime: r.turn.Now, deadline: deadline, client: request.Client,
+		startTime: r.turn.Now, releaseTime: r.turn.Now, deadline: deadline, client: request.Client,
 	}
 	r.admission.countActiveCall(&r.slots[slot], 1)
 	if r.turn.ClusterVersion < version.V6 {
@@ -119,7 +136,7 @@ func (r *Router) addCall(shard int, request *wire.Request, deadline time.Duratio
 		r.slots[slot].restoreCount = r.turn.Cluster.CountRestores()
 	}
 	r.scheduleExpiry(&r.slots[slot])
-	r.scheduleCheck(&r.slots[slot], r.turn.Now+min(blockedCallAge, ResendInterval))
+	r.scheduleCheck(&r.slots[slot], r.turn.Now+maxLeaderDelay)
 	return &r.slots[slot]
 }
 
@@ -150,6 +167,7 @@ func (r *Router) sendCall(call *pendingCall) {
 		return
 	}
 	leader := r.turn.Leaders[call.shard]
+	call.replica, call.isSent = leader.Node, false
 	switch call.resendTime = r.turn.Now + ResendInterval; {
 	case leader.Term == 0:
 	case call.request.IsBarrierRead():
@@ -161,6 +179,7 @@ func (r *Router) sendCall(call *pendingCall) {
 
 func (r *Router) appendCall(envelope *wire.Envelope, call *pendingCall) {
 	message := r.outbox.NewCall()
+	call.sendTime, call.isSent = r.turn.Now, true
 	message.Id, message.Shard, message.Request = call.id, uint32(call.shard), call.request
 	message.TimeoutMs, message.Times = r.turn.GetRemainingMilliseconds(call.deadline), call.newCallTimes()
 	if r.turn.ClusterVersion >= version.V6 {
@@ -169,7 +188,7 @@ func (r *Router) appendCall(envelope *wire.Envelope, call *pendingCall) {
 	envelope.Calls = append(envelope.Calls, message)
 }
 
-func getCallSlot(id uint64) int { return int(id & (1<<slotBits - 1)) }
+func getCallSlot(id uint64) int { return wire.GetCallSlot(id) }
 
 // ReceiveReplies finishes the calls that replies answer.
 func (r *Router) ReceiveReplies(replies []*wire.Reply) {
@@ -179,6 +198,9 @@ func (r *Router) ReceiveReplies(replies []*wire.Reply) {
 		}
 		r.receiveReply(reply)
 	}
+	if len(replies) > 0 {
+		r.releaseQueuedCalls()
+	}
 }
 
 func (r *Router) receiveReply(reply *wire.Reply) {
@@ -187,9 +209,10 @@ func (r *Router) receiveReply(reply *wire.Reply) {
 	case slot >= len(r.slots) || r.slots[slot].id != reply.Id || reply.Id == 0:
 	case reply.Response == nil: // The leader has committed the write, which now waits for other regions.
 		r.markCallBlocked(&r.slots[slot])
+		r.slots[slot].leaveWindow()
 	case reply.Response.Code == wire.Code_NOT_LEADER:
 		if call := &r.slots[slot]; call.request.Session == nil || !r.tryNextReplica(call) {
-			call.resendTime = r.turn.Now + 5*SweepInterval
+			call.resendTime, call.isSent = r.turn.Now+declinedResendInterval, false
 			r.scheduleCheck(call, call.resendTime)
 		}
 	case reply.Response.RestoreCount > r.slots[slot].restoreCount:
@@ -197,8 +220,12 @@ func (r *Router) receiveReply(reply *wire.Reply) {
 		r.finishCall(slot, wire.NewFailure(wire.Code_UNAVAILABLE, "a region was restored during the request; retry it"))
 	default:
 		reply.Response.RestoreCount = 0 // A leader may pass the response on as that of another call.
-		if call, response := &r.slots[slot], reply.Response; call.request.IsWrite() && response.Code == wire.Code_OK && !response.CrossRegion {
-			r.admission.observeWrite(max(0, r.turn.Now-call.startTime-time.Duration(reply.BacklogMs)*time.Millisecond))
+		call, backlogTime := &r.slots[slot], time.Duration(reply.BacklogMs)*time.Millisecond
+		if response := reply.Response; call.request.IsWrite() && response.Code == wire.Code_OK && !response.CrossRegion {
+			r.admission.observeWrite(max(0, r.turn.Now-call.releaseTime-backlogTime))
+		}
+		if r.adaptWindow(call, backlogTime); reply.Response.Code == wire.Code_OVERLOADED {
+			reply.Response.RetryDelayMs = r.drawRetryDelayMs(backlogTime)
 		}
 		if reply.Times != nil && reply.Response.Code == wire.Code_OK {
 			reply.Response.Timing = reply.Times.ComputeTiming(r.slots[slot].startTime, r.turn.Now)
@@ -209,7 +236,7 @@ func (r *Router) receiveReply(reply *wire.Reply) {
 
 func (r *Router) finishCall(slot int, response *wire.Response) {
 	index, done := r.slots[slot].index, r.slots[slot].done
-	if r.slots[slot].isBlocked {
+	if r.slots[slot].leaveWindow(); r.slots[slot].isBlocked {
 		r.admission.blockedCount--
 	} else {
 		r.admission.countActiveCall(&r.slots[slot], -1)
@@ -222,11 +249,16 @@ func (r *Router) finishCall(slot int, response *wire.Response) {
 func (r *Router) Tick() {
 	now := r.turn.Now
 	r.admission.updateLimit(now)
-	if now < r.sweepTime || r.countPending() == 0 {
+	defer r.releaseQueuedCalls()
+	if now < r.sweepTime || r.countPending()+len(r.awaitedReplicas) == 0 {
 		return
+	}
+	if r.probeTimer.TryFire(now, declinedResendInterval) {
+		clear(r.probeCounts)
 	}
 	r.sweepTime = now + SweepInterval
 	r.sweepCount++
+	r.expireSilentReplicas()
 	hasSilentReplica := r.hasSilentReplica()
 	for block := 0; block*slotsPerBlock < len(r.slots); block++ {
 		if now < r.checkTimes[block] && !hasSilentReplica {
@@ -245,13 +277,17 @@ func (r *Router) Tick() {
 // checkCall expires or repeats the call in slot if that is due, and schedules its next check.
 func (r *Router) checkCall(slot int) {
 	call, now := &r.slots[slot], r.turn.Now
+	r.checkAcknowledgement(call)
 	switch {
 	case call.deadline-call.getExpiryLead() <= now:
 		r.turn.Counters["timeouts"]++
 		r.finishCall(slot, wire.NewFailure(wire.Code_TIMEOUT, fmt.Sprintf("shard %d did not answer before the deadline", call.shard)))
 		return
+	case call.isQueued:
+		r.checkQueuedCall(slot)
+		return
 	case call.resendTime <= now:
-		r.sendCall(call)
+		r.repeatCall(call)
 	case call.isSessionRead() && r.isSilent(call.replica) && r.tryNextReplica(call):
 	case now-call.startTime >= blockedCallAge:
 		r.markCallBlocked(call)
@@ -300,7 +336,7 @@ func (r *Router) FailAll(message string) {
 // ObserveNewLeader resends the calls to a group that has a new leader.
 func (r *Router) ObserveNewLeader(group int) {
 	for slot := range r.slots {
-		if call := &r.slots[slot]; call.id != 0 && call.shard == group {
+		if call := &r.slots[slot]; call.id != 0 && call.shard == group && !call.isQueued {
 			r.resendIDs = append(r.resendIDs, call.id)
 		}
 	}

@@ -1,10 +1,12 @@
 package router
 
 import (
+	"maps"
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -54,6 +56,14 @@ const silentSweepCount = 3
 func (r *Router) isSilent(node config.NodeID) bool {
 	sendSweep, isAwaited := r.awaitedReplicas[node]
 	return isAwaited && r.sweepCount-sendSweep >= silentSweepCount
+}
+
+// expireSilentReplicas lets session reads try a silent follower again after ResendInterval. Unlike a leader, it sends nothing unless it is asked.
+func (r *Router) expireSilentReplicas() {
+	maps.DeleteFunc(r.awaitedReplicas, func(node config.NodeID, sendSweep uint64) bool {
+		return r.sweepCount-sendSweep >= uint64(ResendInterval/SweepInterval) &&
+			!slices.ContainsFunc(r.turn.Leaders, func(leader turn.Leader) bool { return leader.Term != 0 && leader.Node == node })
+	})
 }
 
 func (r *Router) hasSilentReplica() bool {

@@ -48,7 +48,7 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 	case request.Operation == wire.Operation_READ_STREAM:
 		r.readStream(request, deadline, index, done)
 	default:
-		r.sendClientCall(r.addCall(r.turn.GetShard(request.Account), request, deadline, index, done))
+		r.submitToShard(request, deadline, index, done)
 	}
 }
 

@@ -21,6 +21,8 @@ func (s *Replica) ServeCall(from call.Caller, received *wire.Call) {
 		s.services.Outbox.SendReply(from.Node, received.Id, &wire.Response{Code: wire.Code_NOT_LEADER})
 	case s.isSealed(received.Request):
 		s.rejectAsSealed(from, received)
+	case s.isServing(from, received):
+		s.turn.Counters["repeated_calls_dropped"]++
 	case received.Request.GetSession() != nil:
 		s.sessions.serveCall(from, received)
 	case s.leader != nil:
@@ -30,6 +32,18 @@ func (s *Replica) ServeCall(from call.Caller, received *wire.Call) {
 		s.followerReads.serveRead(&call.Operation{Request: received.Request, Caller: from, CallID: received.Id, Deadline: deadline})
 	default:
 		s.services.Outbox.SendReply(from.Node, received.Id, &wire.Response{Code: wire.Code_NOT_LEADER})
+	}
+}
+
+// isServing reports whether received repeats a payment or an account read that is being served, and otherwise registers it. Other calls are
+// rare, and some rely on their repeats.
+func (s *Replica) isServing(from call.Caller, received *wire.Call) bool {
+	switch received.Request.GetOperation() {
+	case wire.Operation_OPEN, wire.Operation_DEPOSIT, wire.Operation_WITHDRAW, wire.Operation_TRANSFER, wire.Operation_HOLD,
+		wire.Operation_ADJUST_HOLD, wire.Operation_CAPTURE, wire.Operation_VOID, wire.Operation_REFUND, wire.Operation_GET_ACCOUNT:
+		return (s.leader != nil || received.Request.Session != nil) && !s.calls.AddCall(from.Node, received, s.turn.Now)
+	default:
+		return false
 	}
 }
 

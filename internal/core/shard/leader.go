@@ -56,6 +56,7 @@ type Leader struct {
 	ledger    *ledger.Ledger
 	group     leaderGroup
 	deferred  *deferredWrites
+	calls     *call.Registry
 	reply     call.ReplyFunc
 	// serveGetAccount is bound once, which saves two closures per read.
 	serveGetAccount continuation
@@ -122,7 +123,11 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 		turn: context, outbox: services.Outbox, router: services.Router, directory: services.Directory,
 		shard: state.GetShard(), ledger: state, group: group, deferred: deferred,
 	}
-	l.reply, l.hintFences = l.replyToCaller, newHintFences(state.GetClock())
+	l.hintFences = newHintFences(state.GetClock())
+	l.reply = func(operation *call.Operation, response *wire.Response) {
+		l.calls.RemoveCall(operation)
+		l.replyToCaller(operation, response)
+	}
 	replyWithAccount := l.replyWithAccount
 	l.serveGetAccount = func(operation *call.Operation) { l.serveAccountRead(operation, replyWithAccount) }
 	l.admission = admission.NewQueue(&context.Clock)

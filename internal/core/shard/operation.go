@@ -25,7 +25,7 @@ func (l *Leader) ServeCall(from call.Caller, received *wire.Call) {
 		Deadline: l.turn.Now + time.Duration(received.TimeoutMs)*time.Millisecond, WaitedMs: received.WaitedMs,
 	}
 	if !operation.IsWrite() {
-		if !l.expireHoldsForRead(operation) {
+		if l.admission.ObserveOtherCall(); !l.expireHoldsForRead(operation) {
 			l.serveOperation(operation)
 		}
 		return

@@ -10,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/replication"
 	"woodhaven.example/escrowdb/internal/core/router"
 	"woodhaven.example/escrowdb/internal/core/shard/archiving"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/core/walltime"
 	"woodhaven.example/escrowdb/internal/storage/archive"
@@ -48,6 +49,8 @@ type Replica struct {
 	sessions      *sessionReads
 	archiving     *archiving.Worker
 	split         splitState
+	// calls has those that leader or sessions are serving.
+	calls call.Registry
 }
 
 // NewReplica returns a replica that has not started.
@@ -84,14 +87,14 @@ func (s *Replica) Start(startGroup raftgroup.StartFunc) (err error) {
 
 func (s *Replica) startTerm(group leaderGroup) {
 	s.leader = newLeader(s.services, s.Ledger, group, &s.clock, s.sums, s.backfill, &s.deferred)
-	s.leader.isDisputed = s.isDisputed
+	s.leader.isDisputed, s.leader.calls = s.isDisputed, &s.calls
 }
 
 // EndTerm drops the state of the leader, if this replica is one.
 func (s *Replica) EndTerm() {
 	if s.leader != nil {
 		s.leader.reader.Close()
-		s.leader.hasEnded, s.leader = true, nil
+		s.leader.hasEnded, s.leader, s.calls = true, nil, call.Registry{}
 		s.SetObserver(nil)
 		s.Index.SetPeerFinder(nil)
 	}

@@ -20,11 +20,10 @@ import (
 type sessionReads struct {
 	replica *Replica
 	reader  *query.Reader
-	// entryWaiters lack a posting of this region, and cutWaiters a cut. The latter can be many, for as long as a partition lasts.
-	entryWaiters, cutWaiters waitqueue.Queue[*call.Operation]
+	// waiters lack a posting that their token names.
+	waiters []*progressWaiters
 	// gatewayReads wait for the next commit of this leader, if one is coming; see flush.
 	gatewayReads waitqueue.Queue[*call.Operation]
-	cutNumber    uint64
 	sweepTimer   timing.Timer
 	// clockSamples is in ascending order.
 	clockSamples []clockSample
@@ -73,10 +72,7 @@ func (s *sessionReads) serveRead(operation *call.Operation) {
 	case operation.IsExpired(r.turn.Now):
 	case !s.canAnswer():
 		s.declineRead(operation)
-	case !r.History.GetCut().Vector.Covers(new(cut.NewVector(operation.Token))):
-		s.cutWaiters.AddItem(operation, operation.Deadline)
-	case !s.hasPostings(operation.Session):
-		s.entryWaiters.AddItem(operation, operation.Deadline)
+	case s.deferUntilCovered(operation):
 	case r.leader == nil && r.hasOverdueHold(operation.Account): // Only the leader can expire it.
 		s.declineRead(operation)
 	case r.leader != nil && r.leader.hasOverdueHolds() && r.leader.expireAccountHolds([]string{operation.Account}, func() { s.readAccount(operation) }):
@@ -129,18 +125,6 @@ func (s *sessionReads) readSettledAccount(operation *call.Operation) {
 	}
 }
 
-// hasPostings reports whether the replica has this region's postings that required names.
-func (s *sessionReads) hasPostings(required *wire.SessionRead) bool {
-	r := s.replica
-	for index, source := range required.CreditSources {
-		// A cut also covers a position for which its source has sent no credit here.
-		if max(r.GetCreditTimestamp(int(source)), r.History.GetCut().Vector[r.turn.Region]) < required.CreditTimestamps[index] {
-			return false
-		}
-	}
-	return r.GetClock() >= required.Clock && r.History.GetArrivalCount() >= required.ArrivalCount
-}
-
 // replyWithAccount requires that the replica has covered the operation's token.
 func (s *sessionReads) replyWithAccount(operation *call.Operation) {
 	r := s.replica
@@ -189,17 +173,14 @@ func (s *sessionReads) declineRead(operation *call.Operation) {
 // sendReply adds no packet under load: the outbox sends a read's reply with those of the next commit.
 func (s *sessionReads) sendReply(operation *call.Operation, response *wire.Response) {
 	r := s.replica
+	r.calls.RemoveCall(operation)
 	response.RestoreCount = r.turn.Cluster.CountRestores()
 	r.services.Outbox.SendReply(operation.Caller.Node, operation.CallID, response).Times = operation.Times.StampAnswer(r.turn.Now)
 }
 
 // observeApplied follows each entry.
 func (s *sessionReads) observeApplied() {
-	if number := s.replica.History.GetCut().Number; number != s.cutNumber {
-		s.cutNumber = number
-		s.pollWaiters(&s.cutWaiters)
-	}
-	s.pollWaiters(&s.entryWaiters)
+	s.resumeWaiters(false)
 	s.pollWaiters(&s.gatewayReads)
 }
 
@@ -214,8 +195,10 @@ func (s *sessionReads) handleTick() {
 	}
 	if s.reader.Tick(); s.sweepTimer.TryFire(s.replica.turn.Now, timing.MaxSessionLag/10) {
 		s.sampleClock()
-		s.pollWaiters(&s.cutWaiters)
-		s.pollWaiters(&s.entryWaiters)
+		s.resumeWaiters(!s.canAnswer())
+		for _, waiters := range s.waiters {
+			waiters.reads.ExpireItems(s.replica.turn.Now)
+		}
 		s.pollWaiters(&s.gatewayReads)
 	}
 }

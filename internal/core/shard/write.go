@@ -161,7 +161,7 @@ func (l *Leader) proposeFirstAttempt(operation *call.Operation) {
 		return
 	}
 	operation.ArrivalPosition = l.ledger.History.GetArrivalCount()
-	if l.borrower.JoinEarlierAttempt(operation) || l.rejectIfBacklogged(operation) {
+	if l.borrower.JoinEarlierAttempt(operation) || l.rejectIfBacklogged(operation) || l.rejectIfStalled(operation) {
 		return
 	}
 	refusal := pb.Reason_none
@@ -180,6 +180,15 @@ func (l *Leader) rejectIfBacklogged(operation *call.Operation) bool {
 		}
 	}
 	return false
+}
+
+// rejectIfStalled reports whether it has answered the retry of a debit that still needs a stalled region.
+func (l *Leader) rejectIfStalled(operation *call.Operation) bool {
+	failure := l.borrower.FindStalledFailure(operation)
+	if failure != nil {
+		l.replyAfterFailedLookup(operation, failure)
+	}
+	return failure != nil
 }
 
 // hasWaitedForPeer reports whether this or a recent attempt of a write has waited for another region. A transaction learns that

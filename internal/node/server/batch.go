@@ -235,7 +235,7 @@ func (r *resultRenderer) renderResult(c *completion, slot *resultSlot) {
 	}
 	switch {
 	case err != nil:
-		slot.result.Response = &pb.Result_Error{Error: newOperationError(err, r.retryDelay)}
+		slot.result.Response = &pb.Result_Error{Error: newOperationError(err, selectRetryDelay(c.response, r.retryDelay))}
 	case c.request.Operation == wire.Operation_GET_ACCOUNT:
 		slot.accountVariant.Account = r.converter.fillAccountResult(c.request, c.response, &slot.account)
 		slot.result.Response = &slot.accountVariant

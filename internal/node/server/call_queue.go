@@ -10,6 +10,9 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
+// minRetryDelay keeps the retries after a rejection from costing more than the calls that are executed.
+const minRetryDelay = 100 * time.Millisecond
+
 // callQueue counts the JSON requests and unary gRPC calls in flight, and holds those that exceed the backend's admission
 // limit, in order of arrival. The zero value has no such limit.
 //
@@ -185,5 +188,9 @@ func (q *callQueue) getRetryDelay() time.Duration {
 	if oldest := q.waiters.Front(); oldest != nil {
 		delay += time.Since(oldest.Value.(*callWaiter).enqueueTime)
 	}
-	return min(delay, DefaultTimeout)
+	if delay == 0 && q.activeCount >= maxUnaryCalls {
+		// No write completes, so the calls in flight end at their timeout.
+		return DefaultTimeout / 2
+	}
+	return min(max(delay, minRetryDelay), DefaultTimeout)
 }

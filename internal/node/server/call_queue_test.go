@@ -136,3 +136,24 @@ func TestStreamRejectionHasTheRetryDelay(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 150, batch.Results[0].GetError().GetRetryAfterMs())
 }
+
+func TestRetryDelayIsPositiveWithoutCompletedWrites(t *testing.T) {
+	for activeCount, expected := range map[int64]time.Duration{0: minRetryDelay, maxUnaryCalls: DefaultTimeout / 2} {
+		queue := callQueue{activeCount: activeCount}
+		queue.setAdmission(maxConnections, 0)
+		require.Equal(t, expected, queue.getRetryDelay())
+	}
+}
+
+func TestRejectionHasTheRetryDelayOfItsShard(t *testing.T) {
+	f := startFixture(t, &fixedBackend{response: &wire.Response{Code: wire.Code_OVERLOADED, RetryDelayMs: 1200}}, nil)
+	ctx, read := withAuthorization(t.Context(), f.writeHeader), &pb.GetAccountRequest{Id: "us.a"}
+	_, err := f.client.GetAccount(ctx, read)
+	require.Equal(t, 1200*time.Millisecond, status.Convert(err).Details()[0].(*errdetails.RetryInfo).RetryDelay.AsDuration())
+	stream, err := f.client.Execute(ctx)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&pb.OperationBatch{Operations: []*pb.Operation{{Request: &pb.Operation_GetAccount{GetAccount: read}}}}))
+	batch, err := stream.Recv()
+	require.NoError(t, err)
+	require.EqualValues(t, 1200, batch.Results[0].GetError().GetRetryAfterMs())
+}

@@ -93,6 +93,11 @@ func convertRequestError(request *wire.Request, response *wire.Response) error {
 	return ConvertError(response)
 }
 
+// selectRetryDelay returns the longer of the delays for the shard of response, which may be nil, and for the node.
+func selectRetryDelay(response *wire.Response, nodeDelay time.Duration) time.Duration {
+	return max(time.Duration(response.GetRetryDelayMs())*time.Millisecond, nodeDelay)
+}
+
 func newOperationError(err error, retryDelay time.Duration) *pb.OperationError {
 	errorStatus := status.Convert(err)
 	result := &pb.OperationError{Code: int32(errorStatus.Code()), Message: errorStatus.Message(), Details: pb.FindErrorDetails(err)}

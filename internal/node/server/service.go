@@ -168,7 +168,7 @@ func (s *service) finishCall(ctx context.Context, request *wire.Request, respons
 	case response == callLimitFailure:
 		err = s.getLimitError()
 	case class.code == wire.Code_OVERLOADED:
-		err = addRetryInfo(err, s.queue.getRetryDelay())
+		err = addRetryInfo(err, selectRetryDelay(response, s.queue.getRetryDelay()))
 	case class.code == wire.Code_RESTORED && request.Operation == wire.Operation_LIST_CHANGES:
 		err = s.converter.ConvertFeedError(request, response)
 	}

@@ -42,7 +42,7 @@ var scenarioBugs = []plantedBug{
 		{"core/shard/session.go", "if origin != r.turn.Region {", "if origin < 0 {"},
 	}},
 	{"session_read_skips_arrivals", "", []substitution{
-		{"core/shard/session.go", " && r.History.GetArrivalCount() >= required.ArrivalCount", ""},
+		{"core/shard/session_waiters.go", "}, required.ArrivalCount)", "}, 0)"},
 	}},
 	{"restore_ignores_record", "", []substitution{
 		{"operator/backup/recorded_write.go", "isAnswered && !isSame {", "isAnswered && !isSame && false {"},
@@ -304,13 +304,13 @@ var plantedBugs = []plantedBug{
 		{"core/relay/relay.go", "if target.check == nil {\n\t\ttarget.check = &linkCheck", "if false {\n\t\ttarget.check = &linkCheck"},
 	}},
 	{"session_read_skips_credits", "", []substitution{
-		{"core/shard/session.go", "range required.CreditSources {", "range required.CreditSources[:0] {"},
+		{"core/shard/session_waiters.go", "range required.CreditSources {", "range required.CreditSources[:0] {"},
 	}},
 	{"session_read_skips_own_write", "pause,local_delay,loss", []substitution{
-		{"core/shard/session.go", "r.GetClock() >= required.Clock && ", ""},
+		{"core/shard/session_waiters.go", "}, required.Clock)", "}, 0)"},
 	}},
 	{"session_read_skips_cut", "", []substitution{
-		{"core/shard/session.go", "cut.NewVector(operation.Token)", "cut.NewVector(nil)"},
+		{"core/shard/session_waiters.go", "cut.NewVector(operation.Token)", "cut.NewVector(nil)"},
 	}},
 	{"stale_replica_answers_session_read", "partition,pause", []substitution{
 		{"core/raftgroup/freshness.go", " && g.freshness.reached.time >= start", ""},

@@ -124,9 +124,7 @@ func (n *network) sampleForReplay(sent message) {
 func (n *network) deliverAfter(delay time.Duration, sent message) {
 	n.s.scheduleAfter(delay, func() {
 		if receiver := sent.to.process; receiver != nil {
-			receiver.runAfterMessage(sent.payload, false, func() {
-				receiver.enqueueInput(func() { receiver.host.Receive(sent.from.id, sent.payload) })
-			})
+			receiver.runAfterMessage(sent.payload, false, func() { receiver.receiveMessage(sent) })
 		}
 	})
 }

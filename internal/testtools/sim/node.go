@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/fairqueue"
 	"woodhaven.example/escrowdb/internal/core/pace"
 	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/node/server"
@@ -21,6 +22,8 @@ const (
 	reopenDelay = time.Second
 	// handoverTimeout bounds a graceful stop's wait for other nodes to take over leadership.
 	handoverTimeout = time.Second
+	// maxGatewayCostPerBatch is about what the gateways' frames of one iteration cost the production driver on a slow core.
+	maxGatewayCostPerBatch = 20 * time.Millisecond
 )
 
 // epoch is the wall time at which every run starts.
@@ -86,6 +89,8 @@ type process struct {
 	flushTime time.Duration
 	// nextCost is the CPU time of the next batch. The node counts as paused during it.
 	nextCost time.Duration
+	// gatewayMessages wait for a batch, unless scenario.byteCost is 0.
+	gatewayMessages fairqueue.Queue[config.NodeID, message]
 	// spareInputs is the buffer that inputs alternates with.
 	spareInputs []func()
 	lanes       [storage.LaneCount][]diskTask
@@ -304,6 +309,24 @@ func (p *process) enqueueInput(input func()) {
 	}
 }
 
+// receiveMessage adds sent to a batch. Like the production driver, it leaves those from gateways to takeGatewayMessages.
+func (p *process) receiveMessage(sent message) {
+	if p.s.scenario.byteCost > 0 && sent.from.isGateway() {
+		p.gatewayMessages.AddItem(sent.from.id, sent)
+		p.enqueueInput(func() {})
+	} else {
+		p.enqueueInput(func() { p.host.Receive(sent.from.id, sent.payload) })
+	}
+}
+
+func (p *process) takeGatewayMessages() {
+	for endCost := p.nextCost + maxGatewayCostPerBatch; p.nextCost < endCost && p.gatewayMessages.CountItems() > 0; {
+		sent := p.gatewayMessages.TakeItem()
+		p.nextCost += time.Duration(len(sent.payload)) * p.s.scenario.byteCost
+		p.inputs = append(p.inputs, func() { p.host.Receive(sent.from.id, sent.payload) })
+	}
+}
+
 func (p *process) runBatch() {
 	if !p.isAlive() {
 		return
@@ -312,7 +335,7 @@ func (p *process) runBatch() {
 		p.s.scheduleAfter(resumeTime-p.s.now, p.runBatch)
 		return
 	}
-	if p.nextCost > 0 {
+	if p.takeGatewayMessages(); p.nextCost > 0 {
 		p.pausedUntil, p.meter.cpuTime, p.nextCost = p.s.now+p.nextCost, p.meter.cpuTime+p.nextCost, 0
 	}
 	batch := p.inputs
@@ -321,7 +344,9 @@ func (p *process) runBatch() {
 		input()
 	}
 	clear(batch)
-	p.spareInputs = batch
+	if p.spareInputs = batch; p.gatewayMessages.CountItems() > 0 {
+		p.enqueueInput(func() {})
+	}
 	err := p.host.Flush()
 	p.checkElectionSafety()
 	if p.fireTriggers(); err != nil {
@@ -378,7 +403,7 @@ func (p *process) Send(to config.NodeID, bulk bool, payload []byte) {
 		return // The region is retired.
 	}
 	receiver := p.s.regions[to.Region()].nodes[to.Index()]
-	if receiver.process != nil {
+	if receiver.process != nil && !p.isGateway() {
 		receiver.process.nextCost += time.Duration(len(payload)) * p.s.scenario.byteCost
 	}
 	p.runAfterMessage(payload, true, func() { p.s.network.sendMessage(message{p.node, receiver, payload}, bulk) })

@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/topology"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -205,4 +206,52 @@ func TestSessionReadsMoveToAThirdRegionWithoutGoingBack(t *testing.T) {
 	require.Equal(t, "100", account.GetBalance(), "sa lacks the transfer")
 	account, _ = f.readAccount(f.drawServer(regionSA), 0, seen.GetConsistencyToken())
 	require.Equal(t, "99", account.GetBalance())
+}
+
+// blockReads sends count session reads of shard 0, whose token names a write in eu that does not arrive.
+func (f *sessionFixture) blockReads(count int) {
+	(&clockRun{simulation: f.simulation}).setBlockedCount(regionEU, 1)
+	request, converter := f.newRequest(""), f.regions[regionEU].converter
+	require.NoError(f.t, converter.ConvertDeposit(&pb.DepositRequest{AccountId: f.accountIDs[0], Id: "eu.deposit", Amount: 1}, request))
+	sentToken := converter.RenderWrite(request, f.callNode(f.drawServer(regionEU), request)).GetConsistencyToken()
+	for range count {
+		read := f.newRequest(sentToken)
+		require.NoError(f.t, f.regions[regionUS].converter.ConvertGetAccount(&pb.GetAccountRequest{Id: f.accountIDs[0], Consistency: pb.Consistency_session}, read))
+		f.sendRequest(f.entry, read, server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) { require.Equal(f.t, wire.Code_TIMEOUT, response.Code) })
+	}
+}
+
+func TestBlockedSessionReadIsQueuedOncePerReplica(t *testing.T) {
+	t.Parallel()
+	const readCount = 100
+	f := startSessionFixture(t)
+	f.blockReads(readCount)
+	for range 50 {
+		f.sendTransfer(0, 1, "")
+	}
+	f.runFor(server.DefaultTimeout)
+	require.GreaterOrEqual(t, f.sumCounter("session_read_waits"), uint64(readCount))
+	require.LessOrEqual(t, f.sumCounter("session_read_waits"), uint64(config.ReplicaCount*readCount))
+}
+
+// Unlike other nodes, a gateway gets no message from a follower that it has not asked.
+func TestFollowerAnswersASessionReadAfterItHasMissedOne(t *testing.T) {
+	t.Parallel()
+	l := startGatewayLoad(t, 1, 1, nil)
+	f := &sessionFixture{apiFixture: l.apiFixture, accountIDs: [sessionShardCount]string{l.accountIDs[0]}, entry: l.regions[regionUS].gateways[0]}
+	replicas := f.listReplicas(0)
+	setBlocked := func(count int) {
+		for _, replica := range replicas {
+			f.network.links[f.entry.index][replica.index].blocked, f.network.links[replica.index][f.entry.index].blocked = count, count
+		}
+	}
+	setBlocked(1)
+	f.scheduleAfter(200*time.Millisecond, func() { setBlocked(0) })
+	f.requireBalance(0, "", "0")
+	f.runFor(time.Second)
+
+	replicas[0].pausedUntil, replicas[2].pausedUntil = f.now+time.Minute, f.now+time.Minute
+	account, latency := f.readAccount(f.entry, 0, "")
+	require.Equal(t, "0", account.GetBalance())
+	require.Less(t, latency, 150*time.Millisecond)
 }

@@ -86,6 +86,8 @@ func (q *Queue) AdmitWrite(operation *call.Operation) Decision {
 		return Serve
 	}
 	if isBacklogFull(&q.waiting, backlog, q.clock.Now) {
+		operation.BacklogTime = maxQueueDelay
+		q.ObserveOtherCall()
 		return Reject
 	}
 	q.window.wasFull = true
@@ -117,6 +119,9 @@ func (q *Queue) ReleaseWrites() []*call.Operation {
 	return released
 }
 
+// ObserveOtherCall counts a call that takes the leader's time, but no room in the window.
+func (q *Queue) ObserveOtherCall() { q.window.otherCount++ }
+
 // CountWaiting returns the number of writes that ReleaseWrites has yet to take.
 func (q *Queue) CountWaiting() int { return q.waiting.CountItems() }
 
@@ -139,6 +144,7 @@ func (q *Queue) ObserveApplied(operations []*call.Operation, latency time.Durati
 		q.proposedCounts[getClientSlot(operation)]--
 	}
 	if q.proposedCount -= len(operations); len(operations) > 0 {
+		q.window.writeCount += len(operations)
 		q.window.observeCommit(q.clock.Now, latency, q.clients.getState(q.clock.Now))
 		q.owedCount, q.bypassCount = min(q.owedCount+q.bypassCount, q.waiting.CountClients()), 0
 	}

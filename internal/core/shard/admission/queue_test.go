@@ -196,3 +196,16 @@ func TestLightClientShrinksAWindowThatIsNotFull(t *testing.T) {
 	}
 	require.Less(t, latency, baseLatency+2*sharedQueueDelay)
 }
+
+func TestWindowDoesNotShrinkForTheDelayThatOtherCallsCause(t *testing.T) {
+	const baseLatency, callCost, readCount = 2 * time.Millisecond, 20 * time.Microsecond, 10_000
+	l := newTestLeader()
+	for l.clock.Now < 10*time.Second {
+		l.sendWrites(1, wire.Operation_DEPOSIT, 2*l.window.size-l.CountWaiting())
+		for range readCount {
+			l.ObserveOtherCall()
+		}
+		l.commitEntry(baseLatency + time.Duration(len(l.proposed)+readCount)*callCost)
+	}
+	require.InEpsilon(t, exclusiveQueueDelay, time.Duration(l.window.size)*callCost, 0.25)
+}

@@ -37,12 +37,14 @@ type window struct {
 	periodEnd, latencySum  time.Duration
 	commitCount, peakCount int
 	wasFull                bool
+	// writeCount writes have been applied, and otherCount reads and rejected writes served.
+	writeCount, otherCount int
 }
 
 // observeCommit takes the time from the first command of an entry until it was applied.
 func (w *window) observeCommit(now, latency time.Duration, state sharingState) {
 	exclusiveTarget := w.baseLatency + max(exclusiveQueueDelay, w.baseLatency)
-	if latency <= exclusiveTarget {
+	if w.getOwnLatency(latency) <= exclusiveTarget {
 		w.fastCommitTime = now
 	}
 	w.latencySum += latency
@@ -53,7 +55,7 @@ func (w *window) observeCommit(now, latency time.Duration, state sharingState) {
 	if w.size == minWindowSize || w.peakCount <= minWindowSize {
 		w.baseLatency += (meanLatency - w.baseLatency) / baseLatencyPeriods
 	}
-	if w.wasFull || 2*w.peakCount > w.size {
+	if meanLatency = w.getOwnLatency(meanLatency); w.wasFull || 2*w.peakCount > w.size {
 		w.busyTime = now
 	}
 	// A large window can delay the commits without being full.
@@ -71,6 +73,13 @@ func (w *window) observeCommit(now, latency time.Duration, state sharingState) {
 		w.size += (initialWindowSize - w.size) / 2
 	}
 	w.periodEnd, w.latencySum, w.commitCount, w.peakCount, w.wasFull = now+windowPeriod, 0, 0, 0, false
+	w.writeCount, w.otherCount = 0, 0
+}
+
+// getOwnLatency leaves out the part of a commit's delay that the period's other calls have caused, at the cost of a write each. A smaller
+// window would only give those more of the event loop.
+func (w *window) getOwnLatency(latency time.Duration) time.Duration {
+	return latency - max(0, latency-w.baseLatency)*time.Duration(w.otherCount)/time.Duration(max(1, w.writeCount+w.otherCount))
 }
 
 // scaleSize multiplies the used part of the window by targetLatency/meanLatency, limited to the range from minFactor to maxFactor.

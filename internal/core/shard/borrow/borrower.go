@@ -102,6 +102,7 @@ type Borrower struct {
 	queuesByKey accountMap[debitQueue]
 	due         []*debitQueue
 	debitsByID  map[debitID]*waitingDebit
+	stalled     stalledDebits
 	// waitingCount includes the repeats.
 	waitingCount int
 	reviewTime   time.Duration
@@ -349,6 +350,7 @@ func (b *Borrower) MarkAllDue(isCatchingUp bool) {
 	}
 	b.reviewTime = b.turn.Now + reviewInterval
 	b.expireLogs()
+	b.stalled.rotateGenerations(b.turn.Now)
 	b.sampleStream()
 	b.resumeQueues(isCatchingUp)
 	b.queues = slices.DeleteFunc(b.queues, func(queue *debitQueue) bool {

@@ -8,8 +8,9 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/rights"
-	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const (
@@ -56,10 +57,10 @@ func (q *debitQueue) appendDebit(debit *waitingDebit) {
 // reviewQueue assigns the account's rights to its waiting debits, oldest first. It proposes those that the local share
 // covers, refuses those that nothing covers, and asks for the rights that the rest need.
 func (b *Borrower) reviewQueue(queue *debitQueue) {
-	pass := b.startReview(queue)
+	pass := b.startReview(queue.key)
 	queue.isUnchanged = true
 	for region, isReachable := range pass.view.Reachable[:b.turn.RegionCount] {
-		queue.isUnchanged = queue.isUnchanged && (isReachable || !b.links.IsMember(region))
+		queue.isUnchanged = queue.isUnchanged && (isReachable || !b.links.IsMember(region) || link.HasRegion(b.suspension.stalledMask, region))
 	}
 	pass.local -= b.payRecentDebits(queue, pass.local)
 	if len(queue.debits) <= shortQueueLength+visitsPerArrival*queue.arrivalCount+int((b.turn.Now-queue.completeReviewTime)/visitInterval) {
@@ -76,8 +77,8 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 	}
 }
 
-func (b *Borrower) startReview(queue *debitQueue) review {
-	pass := review{view: b.getView(queue.key)}
+func (b *Borrower) startReview(key postings.AccountKey) review {
+	pass := review{view: b.getView(key)}
 	pass.local = pass.view.Shares[b.turn.Region]
 	for region, share := range pass.view.Shares[:b.turn.RegionCount] {
 		if pass.reachable = money.AddSaturating(pass.reachable, share); region != b.turn.Region && !b.canLend(region) {
@@ -183,9 +184,7 @@ func (b *Borrower) reviewDebit(debit *waitingDebit, pass *review) {
 			queue.isUnchanged = false // Any cut may make the lenders responsive.
 		}
 	} else if peer, isStalled := b.barrier.FindStalledPeer(debit.ticket); isStalled {
-		b.DequeueDebit(debit.operation)
-		b.reply.SendFailure(debit.operation, wire.Code_UNAVAILABLE, "the debit needs the postings of region %s, which answers, but those do not "+
-			"arrive: a shard or the coordinator, there or in this region, has no leader or lags", b.turn.Cluster.Regions[peer].Name)
+		b.failForStalledPeer(debit, peer)
 		return
 	} else {
 		b.requireWatch(debit) // Its round fetches the credit that may fund the debit.

@@ -14,6 +14,7 @@ import (
 //
 // A review depends on the account, on the barriers, on the time, and on the state of the shard and its links. So a queue resumes at the
 // account's next posting, when its first pending barrier has passed, at its next timeout, and when that state is no longer healthy.
+// A peer that stays stalled counts as healthy, since it changes nothing until a debit has waited for link.UnreachableTimeout.
 // A queue that resumes too late delays its debits, but never changes their proofs.
 type suspension struct {
 	// queues may have entries that are outdated by their generation.
@@ -22,6 +23,7 @@ type suspension struct {
 	passedTicket             barrier.Ticket
 	netChangeCount           int
 	isHealthy, hasRecentCuts bool
+	stalledMask              uint32
 }
 
 type suspensionState struct {
@@ -57,15 +59,18 @@ func (b *Borrower) resumeQueues(isCatchingUp bool) {
 	state, last := &b.suspension, b.suspension
 	state.passedTicket, state.netChangeCount = b.barrier.GetLastPassedTicket(), b.ledger.History.CountAppliedNetChanges()
 	state.isHealthy = !isCatchingUp && state.netChangeCount == last.netChangeCount && b.ledger.GetOverdueDeadline() == 0
-	state.hasRecentCuts = true
+	state.hasRecentCuts, state.stalledMask = true, 0
 	for region := range b.turn.RegionCount {
 		if !b.links.IsMember(region) {
 			continue
 		}
+		if region != b.turn.Region && b.links.IsStalled(region, 0) {
+			state.stalledMask |= 1 << region
+		}
 		state.isHealthy = state.isHealthy && !b.turn.Cluster.IsClosed(region) && (region == b.turn.Region || b.isPeerHealthy(region))
 		state.hasRecentCuts = state.hasRecentCuts && (region == b.turn.Region || b.hasRecentCut(region))
 	}
-	if !last.isHealthy {
+	if state.isHealthy = state.isHealthy && state.stalledMask == last.stalledMask; !last.isHealthy {
 		for _, queue := range b.queues {
 			queue.isUnchanged = false
 		}
@@ -84,7 +89,8 @@ func (b *Borrower) resumeQueues(isCatchingUp bool) {
 }
 
 func (b *Borrower) isPeerHealthy(peer int) bool {
-	return b.links.GetState(peer) != link.Unreachable && b.canLend(peer) && !b.barrier.HasOverdueHolds(peer, math.MaxInt64)
+	isLending := b.links.GetState(peer) != link.Unreachable && b.canLend(peer)
+	return (isLending || link.HasRegion(b.suspension.stalledMask, peer)) && !b.barrier.HasOverdueHolds(peer, math.MaxInt64)
 }
 
 // allows reports whether a queue may be suspended, as far as the barriers and the state of the shard are concerned.
@@ -110,6 +116,9 @@ func (b *Borrower) trySuspend(queue *debitQueue) bool {
 		}
 		if addTimeout(debit.operation.Deadline); debit.state == debitBorrowing {
 			addTimeout(debit.ticket.GetTime() + contentionDelay)
+		}
+		if b.suspension.stalledMask != 0 {
+			addTimeout(debit.ticket.GetTime() + link.UnreachableTimeout)
 		}
 		if debit.isBarrierPending && (!suspended.hasTicket || debit.ticket.Precedes(suspended.ticket)) {
 			suspended.ticket, suspended.hasTicket = debit.ticket, true
