@@ -122,3 +122,15 @@ func TestHistoryIsDeletedWhileTheMirrorsStoreIsSlow(t *testing.T) {
 		})
 	}
 }
+
+// The leader's lookahead has confirmed parts in sa, for which the followers then probe eu.
+func TestFollowersDeleteUnderLoadAfterTheMirrorHasReturnedToTheNextRegion(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useRegions(3))
+	f.failStores(storeDown, regionEU)
+	f.requireDeletion(f.listReplicas(regionUS)...)
+	f.runFor(20 * time.Second)
+	f.failStores(storeHealthy, regionEU)
+	f.runFor(2 * time.Minute)
+	f.requireDeletion(f.listReplicas(regionUS)...)
+}

@@ -1,6 +1,7 @@
 package archiving
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -35,10 +36,8 @@ type mirrorCopier struct {
 	// failureCount is the number of consecutive pairs of replicas that have failed.
 	failureCount int
 	isLeader     bool
-	// isTakingOver lets a follower write, until it finds a part that another replica has sent.
-	isTakingOver bool
-	// progressTime is when a part was last confirmed.
-	progressTime time.Duration
+	// takeoverLimit lets a follower write the parts of the segments below it. That is the first one with a part that another replica has sent since the takeover.
+	takeoverLimit uint64
 
 	// The writes in flight have writingSize bytes, and at most those of extraWriteCount + 1 full parts. That count rises with each write
 	// that has not queued, and halves otherwise, since the replication streams share the link.
@@ -85,12 +84,26 @@ func (c *mirrorCopier) handleTick(isLeader bool) {
 	}
 }
 
+func (c *mirrorCopier) getTakeoverTime() time.Duration {
+	return c.turn.Now + mirrorTakeoverFactor*c.calls.getTimeout()
+}
+
+// postponeTakeover is called when another replica has sent a part of the segment with number. The leader sends in order, so that is no progress
+// for an earlier segment, whose parts it may have confirmed in another region's store.
+func (c *mirrorCopier) postponeTakeover(number uint64) {
+	c.takeoverLimit = min(c.takeoverLimit, number)
+	for _, part := range c.queue {
+		if part.takeoverTime != 0 && part.Number >= number {
+			part.takeoverTime = c.getTakeoverTime()
+		}
+	}
+}
+
 func (c *mirrorCopier) probeWriter(attempt partAttempt) {
 	startTime := c.turn.Now
 	c.calls.startCall(attempt.writer, wire.MirrorChunk_PROBE, attempt.MirrorPart, nil, func(reply *wire.MirrorChunk) {
-		takeoverDelay := mirrorTakeoverFactor * c.calls.getTimeout()
 		if attempt.takeoverTime == 0 && reply != nil {
-			attempt.takeoverTime = c.turn.Now + takeoverDelay
+			attempt.takeoverTime = c.getTakeoverTime()
 		}
 		if duration := c.turn.Now - startTime - getStoreDuration(reply); reply != nil && (c.minProbeDuration == 0 || duration < c.minProbeDuration) {
 			c.minProbeDuration = duration
@@ -99,10 +112,12 @@ func (c *mirrorCopier) probeWriter(attempt partAttempt) {
 		case reply == nil:
 			c.failAttempt(attempt)
 		case reply.IsStored:
-			c.isTakingOver = false
+			c.postponeTakeover(attempt.Number)
 			c.confirmPart(attempt)
-		case c.isLeader || c.isTakingOver || c.turn.Now >= max(attempt.takeoverTime, c.progressTime+takeoverDelay):
-			c.isTakingOver = !c.isLeader
+		case c.isLeader || attempt.Number < c.takeoverLimit:
+			c.sendPart(attempt)
+		case c.turn.Now >= attempt.takeoverTime:
+			c.takeoverLimit = math.MaxUint64
 			c.sendPart(attempt)
 		default:
 			c.scheduleRetry(attempt.queuedPart)
@@ -166,7 +181,7 @@ func (c *mirrorCopier) confirmPart(attempt partAttempt) {
 			c.failAttempt(attempt)
 			return
 		}
-		c.windowReduction, c.failureCount, c.progressTime = max(c.windowReduction-1, 0), 0, c.turn.Now
+		c.windowReduction, c.failureCount = max(c.windowReduction-1, 0), 0
 		c.removePart(attempt.queuedPart)
 	})
 }
