@@ -10,7 +10,7 @@ Apply all writes first, and then forward once.
 | Step | File in `internal/operator/replay` |
 | --- | --- |
 | Read each closed account's funds, closures, freezes and credits since the lost period began. Give the replayed postings their recorded timestamps. | `account_history.go` |
-| Run the credits through those states in timestamp order. An account's debits take its earliest money, so they need no timestamps, and surviving forwarding transfers are just further debits and credits. | `forwarding_schedule.go` |
+| Run the credits through those states in timestamp order. An account's debits take its earliest money, so they need no timestamps. A surviving forwarding transfer takes that of its own closure. | `forwarding_schedule.go` |
 | Cover the remaining debts by a maximum flow over the closures that the region may have used. The lost transfers are a feasible flow, so a complete record leaves none. | `forwarding_plan.go`, `restriction.go`, `flow.go` |
 | Post the difference between that plan and the transfers of earlier runs, in either direction. | `closure.go` |
 
@@ -39,6 +39,9 @@ The random test found each of these in the new code.
 - An unfunded hold counted as spent if it outlasted its account's last debit. But on a closed account, its expiry funds the successor. A hold that is overdue at the restore now counts as released. One seed of 300.
 - An unfunded capture counted as covered by its hold, although the restore had released that, and an earlier run had forwarded the money. One seed of 3,000.
 - Only transfers since the last restore counted as a replay's. If a second restore kept a part of them, the rest followed a later closure. Three seeds of 300, once the test drew such a loss.
+- Surviving forwarding transfers counted as debits of the earliest money. But a restore can repair one whose earlier siblings are lost. Four seeds of 3,000.
+- The transfers were ordered by their closures, which is wrong after concurrent ones. One then borrowed from another region, and a second run planned from other shares. They now follow a depth-first order.
+- All cancellations had one rank, so the flow could cancel a certain transfer instead of one after a partition between two lost regions. Each of these two failed one seed of 500.
 - The test assumed that all forwarding ends within 0.5 s. The account that has kept the money of a cycle notices its end up to 1 s later, so a further closure overtook it. The replay had inferred and listed the right transfer.
 
 ## Cost

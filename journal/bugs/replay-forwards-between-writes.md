@@ -25,5 +25,5 @@ A transient failure also hid the alarm of another account for that second; `Test
 **Tests.** Each test in the table fails on the earlier code. That of the stall did so only if the stall began 48 to 58 ms after the call, so it tries a range of offsets.
 
 `TestReplayRepeatsTheLostForwardingTransfers` replaces the random test that compared only the sum, and drew at most four closures. It compares the balance and the held amount of every account, except downstream of another region's
-concurrent freeze or closure, where it compares the sum. It draws chains, cycles, lifted freezes, holds, transactions, summaries, a draining region, shards that lose different periods, a first run with a fifth of the lines missing, and a second loss during the replay.
+concurrent freeze or closure, where it compares the sum. It draws chains, cycles, lifted freezes, holds, transactions, summaries, a draining region, a partition between two lost regions, shards that lose different periods, a first run with a fifth of the lines missing, and a second loss during the replay.
 Its first version failed 31 of 60 seeds on the earlier code. `-restore-seeds 100` runs 3,000.

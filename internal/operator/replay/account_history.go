@@ -28,6 +28,9 @@ type accountHistory struct {
 	restrictions []*restriction
 	// credits are those since the start of the lost history, with the released holds. They exclude the transfers of a replay.
 	credits []accountCredit
+	// survivingDebits are its other forwarding transfers since then, with negative amounts. Each has the timestamp of its closure, since it
+	// has taken money that was due to that successor. A restore can have repaired one that follows lost ones.
+	survivingDebits []accountCredit
 }
 
 // accountCredit has the timestamp at which the lost region had made it.
@@ -241,6 +244,14 @@ func (h *historyReader) addPages(snapshot *closureSnapshot, history *lostHistory
 			snapshot.transfers = append(snapshot.transfers, replayedTransfer{accountID, event.OtherAccountId, history.region, number, -event.Amount})
 		case event.Amount > 0:
 			credits = append(credits, event)
+		default:
+			debit := accountCredit{region: history.region, amount: event.Amount}
+			for _, closure := range account.restrictions {
+				if closure.successorID == event.OtherAccountId && closure.timestamp <= event.Timestamp {
+					debit.timestamp = closure.timestamp
+				}
+			}
+			account.survivingDebits = append(account.survivingDebits, debit)
 		}
 	}
 	for _, event := range credits {

@@ -80,7 +80,7 @@ func (r *replayer) createForwardingWrites(snapshot *closureSnapshot, transfers [
 		}
 	}
 	slices.SortStableFunc(writes, func(a, b *Write) int { return cmp.Compare(a.region, b.region) })
-	// Concurrent closures can put a transfer before those that fund it.
+	// In a cycle, one transfer precedes those that fund it.
 	laterCredits := map[string]int64{}
 	for _, write := range slices.Backward(writes) {
 		write.setReturningAmount(laterCredits[write.Account])

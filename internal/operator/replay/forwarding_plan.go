@@ -13,11 +13,11 @@ const (
 	rankRetention edgeRank = iota
 	// rankPresentClosure forwards what the opening would forward too.
 	rankPresentClosure
-	// rankEarlierState forwards past a freeze or closure that the lost region may not have applied.
+	// rankEarlierState forwards past a freeze or closure that the lost region may not have applied, or omits a transfer that depends on one.
 	rankEarlierState
 	// rankLaterClosure is rankPresentClosure for a closure that the lost region cannot have used.
 	rankLaterClosure
-	// rankCancellation omits a scheduled transfer, which a freeze or closure may have overtaken.
+	// rankCancellation omits any other scheduled transfer, which a freeze or closure may have overtaken.
 	rankCancellation
 	// rankEarlierRun keeps a transfer of an earlier run, whose money is spent.
 	rankEarlierRun
@@ -181,7 +181,11 @@ func (p *forwardingPlan) addSchedule(schedule forwardingSchedule) {
 		p.addExcess(source, -transfer.amount)
 		p.addExcess(target, transfer.amount)
 		route.scheduledAmount = addAmounts(route.scheduledAmount, transfer.amount)
-		route.cancellations = append(route.cancellations, p.network.addEdge(target, source, transfer.amount, rankCancellation))
+		rank := rankCancellation
+		if transfer.isUncertain {
+			rank = rankEarlierState
+		}
+		route.cancellations = append(route.cancellations, p.network.addEdge(target, source, transfer.amount, rank))
 	}
 }
 
@@ -229,14 +233,13 @@ func (p *forwardingPlan) getDeviation(route *forwardingRoute) (amount int64) {
 // plannedTransfer forwards under closure, or reverses what an earlier run has forwarded under it.
 type plannedTransfer struct {
 	accountPair
-	amount     int64
-	closure    *restriction
-	isReversal bool
+	amount  int64
+	closure *restriction
 }
 
-// listMissingTransfers returns those that lead from the transfers of the earlier runs to the plan. The closures along a chain usually
-// get later, so their order puts each transfer after those that fund it.
+// listMissingTransfers returns those that lead from the transfers of the earlier runs to the plan. Each follows those that fund it, except in a cycle.
 func (p *forwardingPlan) listMissingTransfers() (transfers []plannedTransfer) {
+	byPayee := map[string][]plannedTransfer{}
 	missing, closures := netAmounts{}, map[accountPair]*restriction{}
 	for _, route := range p.routes {
 		pair, amount := accountPair{route.account.id, route.closure.successorID}, addAmounts(route.scheduledAmount, p.getDeviation(route))
@@ -252,18 +255,22 @@ func (p *forwardingPlan) listMissingTransfers() (transfers []plannedTransfer) {
 			pair, amount = accountPair{pair.payeeID, pair.payerID}, -amount
 		}
 		if closure := cmp.Or(closures[pair], closures[accountPair{pair.payeeID, pair.payerID}]); amount > 0 && closure != nil {
-			transfers = append(transfers, plannedTransfer{pair, amount, closure, closures[pair] == nil})
+			byPayee[pair.payeeID] = append(byPayee[pair.payeeID], plannedTransfer{pair, amount, closure})
 		}
 	}
-	getOrder := func(transfer plannedTransfer) int64 {
-		if transfer.isReversal {
-			return -int64(transfer.closure.timestamp)
+	var addTransfersTo func(payeeID string)
+	addTransfersTo = func(payeeID string) {
+		incoming := byPayee[payeeID]
+		delete(byPayee, payeeID)
+		slices.SortFunc(incoming, func(a, b plannedTransfer) int { return cmp.Compare(a.payerID, b.payerID) })
+		for _, transfer := range incoming {
+			addTransfersTo(transfer.payerID)
+			transfers = append(transfers, transfer)
 		}
-		return int64(transfer.closure.timestamp)
 	}
-	slices.SortFunc(transfers, func(a, b plannedTransfer) int {
-		return cmp.Or(cmp.Compare(getOrder(a), getOrder(b)), cmp.Compare(a.payerID, b.payerID), cmp.Compare(a.payeeID, b.payeeID))
-	})
+	for _, accountID := range p.snapshot.accountIDs {
+		addTransfersTo(accountID)
+	}
 	return transfers
 }
 

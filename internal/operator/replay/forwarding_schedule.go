@@ -20,6 +20,8 @@ type scheduledTransfer struct {
 	closure   *restriction
 	timestamp uint64
 	amount    int64
+	// isUncertain means that its region may not have applied an earlier restriction of the account.
+	isUncertain bool
 }
 
 type supply struct {
@@ -43,7 +45,7 @@ type shareKey struct {
 	region    int
 }
 
-// shareEvent is a credit, or else a change of the share's forwardingState.
+// shareEvent is a credit, a surviving forwarding transfer, or without an amount a change of the share's forwardingState.
 type shareEvent struct {
 	share     *shareState
 	timestamp uint64
@@ -65,8 +67,15 @@ func buildSchedule(snapshot *closureSnapshot, pendingCredits map[string][]accoun
 	for _, share := range shares {
 		b.addSupply(share, 0, max(0, share.balance))
 	}
-	slices.SortStableFunc(events, func(x, y shareEvent) int { return cmp.Compare(x.timestamp, y.timestamp) })
+	slices.SortStableFunc(events, func(x, y shareEvent) int {
+		return cmp.Or(cmp.Compare(x.timestamp, y.timestamp), cmp.Compare(x.amount, y.amount))
+	})
 	for _, event := range events {
+		if event.amount < 0 {
+			b.addSupply(event.share, event.timestamp, max(event.amount, -max(0, event.share.balance)))
+			event.share.addBalance(event.amount)
+			continue
+		}
 		b.addSupply(event.share, event.timestamp, event.amount)
 		b.creditShare(event.share, event.timestamp, event.amount)
 		affected := []*shareState{event.share}
@@ -100,7 +109,7 @@ func (b *scheduleBuilder) createShares(pendingCredits map[string][]accountCredit
 				events = append(events, shareEvent{share, state.timestamp, 0})
 			}
 		}
-		for _, credit := range account.credits {
+		for _, credit := range slices.Concat(account.credits, account.survivingDebits) {
 			share := b.shares[shareKey{accountID, credit.region}]
 			share.addBalance(-credit.amount)
 			events = append(events, shareEvent{share, credit.timestamp, credit.amount})
@@ -156,7 +165,7 @@ func (b *scheduleBuilder) forwardShare(share *shareState, timestamp uint64) *sha
 		}
 	}
 	successor := b.shares[shareKey{state.closure.successorID, history.region}]
-	b.transfers = append(b.transfers, scheduledTransfer{share.account.id, state.closure, timestamp, share.balance})
+	b.transfers = append(b.transfers, scheduledTransfer{share.account.id, state.closure, timestamp, share.balance, state.isUncertain})
 	b.creditShare(successor, timestamp, share.balance)
 	share.balance = 0
 	return successor

@@ -85,6 +85,8 @@ type forwardingState struct {
 	// closure is nil if the account is open, or the region may not have applied its latest closure.
 	closure  *restriction
 	isFrozen bool
+	// isUncertain means that the region may not have applied one of the restrictions so far.
+	isUncertain bool
 }
 
 // listStates returns the state after each of restrictions. Every freeze and closure stops the earlier forwarding at its timestamp, but only
@@ -92,7 +94,7 @@ type forwardingState struct {
 func listStates(restrictions []*restriction, isApplied func(*restriction) bool) []forwardingState {
 	states, isLifted, freezeIDs := []forwardingState{{}}, map[string]bool{}, map[string]bool{}
 	for _, next := range restrictions {
-		closure := states[len(states)-1].closure
+		closure, isUncertain := states[len(states)-1].closure, states[len(states)-1].isUncertain || !isApplied(next)
 		if next.successorID != "" {
 			closure = nil
 		}
@@ -108,7 +110,7 @@ func listStates(restrictions []*restriction, isApplied func(*restriction) bool) 
 				closure = next
 			}
 		}
-		states = append(states, forwardingState{next.timestamp, closure, len(freezeIDs) > 0})
+		states = append(states, forwardingState{next.timestamp, closure, len(freezeIDs) > 0, isUncertain})
 	}
 	return states
 }

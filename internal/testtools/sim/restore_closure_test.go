@@ -32,12 +32,12 @@ type closureHistory struct {
 	isPartitioned                     bool
 	// successorIDs has those of all confirmed closures of each account.
 	successorIDs map[string][]string
-	// concurrentIDs are the accounts that eu has restricted while us was cut off. No record tells whether us had applied that.
+	// concurrentIDs are the accounts that a region has restricted while a lost one was cut off. No record tells when that had applied it.
 	concurrentIDs []string
 	// concurrentFreezeIDs are those that the other side of the partition lacks.
 	concurrentFreezeIDs []string
 	expiryTimes         []time.Duration
-	hasCycle            bool
+	mayHaveCycle        bool
 }
 
 func (h *closureHistory) startTwoRegions(nodeCount int, rightsRegions string) {
@@ -90,7 +90,7 @@ func (h *closureHistory) runClosure(region int, accountID, successorID string) {
 		h.successorIDs[accountID] = append(h.successorIDs[accountID], successorID)
 	})
 	// The account that has kept the money of a cycle notices its end only at its next attempt.
-	if h.hasCycle {
+	if h.mayHaveCycle {
 		h.runFor(time.Second)
 	}
 }
@@ -116,7 +116,7 @@ func (h *closureHistory) runRestriction(region int) {
 	default:
 		h.runClosure(region, accountID, successorID)
 	}
-	if h.isPartitioned && region != regionUS {
+	if h.isPartitioned && (region != regionUS || len(h.lost) > 1) {
 		h.concurrentIDs = append(h.concurrentIDs, accountID)
 	}
 }
@@ -208,7 +208,7 @@ func (h *closureHistory) runSurvivingSteps() {
 			h.runClosure(regionEU, otherID, accountID)
 			h.setPartitioned(false)
 			h.runFor(convergenceLimit)
-			h.hasCycle = true
+			h.mayHaveCycle = true
 		}
 	}
 	h.runSteps(h.random.IntN(10), func() {})
@@ -283,7 +283,7 @@ func (h *closureHistory) loseOneRegion() (expected map[string][2]int64) {
 	return expected
 }
 
-// loseAllRegions returns both regions to a backup. eu may have started to drain since.
+// loseAllRegions returns both regions to a backup. They may have been partitioned since, or eu may have started to drain.
 func (h *closureHistory) loseAllRegions() (expected map[string][2]int64) {
 	h.lost = []int{regionUS, regionEU}
 	h.payingRegions, h.restrictingRegions = h.lost, h.lost
@@ -293,6 +293,12 @@ func (h *closureHistory) loseAllRegions() (expected map[string][2]int64) {
 	if h.runSteps(12, extend); h.random.drawChance(0.3) {
 		h.startDrainingEU()
 		h.payingRegions, extend = []int{regionUS}, func() { h.runFor(2 * time.Second) }
+	} else if h.random.drawChance(0.3) {
+		h.setPartitioned(true)
+		h.runSteps(10, func() {})
+		h.setPartitioned(false)
+		h.runFor(2 * convergenceLimit)
+		h.mayHaveCycle = true
 	}
 	h.runSteps(16, extend)
 	expected = h.finishSteps()

@@ -283,6 +283,13 @@ func (h *closureHistory) findAccountOnOtherShard(accountID string, excludedIDs .
 	})]
 }
 
+// copyShardOf extends the stream of us in source, on the shard of one account.
+func (h *closureHistory) copyShardOf(accountID string, source *backup.Archive) {
+	source.RecordRestores(h.cluster)
+	_, err := restorePeers{h.simulation}.FetchStream(source, backup.StreamCopy{Shard: ids.GetShard(accountID, h.cluster.ShardCount)})
+	require.NoError(h.t, err)
+}
+
 // The payer's shard survives, so the restore repairs the credit.
 func TestReplayForwardsNoRepairedCreditPastAnEarlierFreeze(t *testing.T) {
 	runClosureScript(t, rightsInUS, func(h *closureHistory) {
@@ -294,12 +301,27 @@ func TestReplayForwardsNoRepairedCreditPastAnEarlierFreeze(t *testing.T) {
 		h.isolateUS()
 		h.confirmWrite("freeze_account", closedID, "us.freeze", "")
 		h.confirmWrite("transfer", payerID, "us.transfer", "amount: 50 to: %q", closedID)
-		source.RecordRestores(h.cluster)
-		_, err := restorePeers{h.simulation}.FetchStream(source, backup.StreamCopy{Shard: ids.GetShard(payerID, h.cluster.ShardCount)})
-		require.NoError(t, err)
+		h.copyShardOf(payerID, source)
 		expected := h.loseUS(source)
 		require.Equal(t, expected, h.readAllAmounts())
 		require.Empty(t, h.requireAmountsAfterOpening(expected))
+	})
+}
+
+// The shard of the second successor survives, so the restore repairs a transfer that follows a lost one.
+func TestReplayRepeatsATransferThatPrecedesARepairedOne(t *testing.T) {
+	runClosureScript(t, rightsInUS, func(h *closureHistory) {
+		secondID := h.findAccountOnOtherShard(closedID)
+		firstID := h.findAccountOnOtherShard(secondID, closedID)
+		h.confirmClosure(closedID, "us.first", firstID)
+		h.runFor(time.Second)
+		source := h.takeBackup()
+		h.isolateUS()
+		h.confirmWrite("deposit", closedID, "us.early", "amount: 87")
+		h.confirmClosure(closedID, "us.second", secondID)
+		h.confirmWrite("deposit", closedID, "us.late", "amount: 54")
+		h.copyShardOf(secondID, source)
+		require.Empty(t, h.requireAmountsAfterOpening(h.loseUS(source)))
 	})
 }
 
