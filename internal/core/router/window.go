@@ -81,13 +81,14 @@ func (r *Router) submitToShard(request *wire.Request, deadline time.Duration, in
 	}
 }
 
-// hasRoom reports whether a call of client need not wait. The clients that have less than an equal part of the limit can at most double it.
+// hasRoom reports whether a call of client need not wait. One that has less than an equal part of the limit may exceed it, however many calls
+// a batch has sent before the limit fell.
 func (w *callWindow) hasRoom(client uint32) bool {
 	limit := int(w.limit)
 	if limit == 0 || w.sentCount < limit && w.queue.CountItems() == 0 {
 		return true
 	}
-	return int(w.sentCounts[client%windowClientCount]) < limit/(w.clientCount+1) && w.sentCount < 2*limit && len(w.queue.ListItems(client)) == 0
+	return int(w.sentCounts[client%windowClientCount]) < limit/(w.clientCount+1) && len(w.queue.ListItems(client)) == 0
 }
 
 // isQueueFull is false for a client with less than an equal part of a full queue, until that has twice its size.
