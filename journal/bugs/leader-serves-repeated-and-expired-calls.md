@@ -34,6 +34,7 @@ On one machine, a shard behind eight gateways confirmed nothing at three times i
 - **Dropping the repeats of all calls.** Audits and reads of history rely on theirs.
 - **The windows without the bound on an iteration.** The simulated leader's turns tripled until it lost its term, and it confirmed nothing in the surge's second second. The simulator now models that bound where it charges per byte.
 - **Raising the limit for any old call that was acknowledged.** The calls of the first burst then restored the limit that they had lowered.
+- **At most twice the limit for the clients with less than an equal part.** A batch's calls in flight exceeded that once the limit had fallen, and the others had 0.78 on time in `TestBatchOfTransactionsDelaysOnlyItself`.
 
 ## Results
 
@@ -41,8 +42,8 @@ The machine had a load average of 60 to 100, so the real runs show a collapse or
 
 | Real processes | `7594b97d` | After |
 | --- | --- | --- |
-| Three times the capacity, without retries: median confirmed/s | 0 of 13,500 | 11,900 of 15,900 |
-| A pause of 4 s at half load: median latency 8 to 15 s later | 10 s | 29 ms; 34 ms from the fourth second on |
+| Three times the capacity, without retries: median confirmed/s | 0 of 13,500 | 20,300 of 15,900; 11,900 without the bound on an iteration |
+| A pause of 4 s at half load: median latency 8 to 15 s later | 10 s | 18 ms, as before the pause |
 | Median retry delay during a pause | 0 | 1.1 to 1.25 s |
 
 | Simulator, with clients that never retry, back off, or retry after 20 ms | Before | After |
@@ -63,4 +64,5 @@ The machine had a load average of 60 to 100, so the real runs show a collapse or
 - Under a standing overload a call waits up to about 1 s at its gateway.
 - A replica keeps 16 bytes for each slot of each caller's router.
 - Below version 7, calls count as acknowledged, so only a leader's backlog or an unknown leader limits a window.
+- A replica still serves the repeats of transactions, freezes and reads other than of one account.
 - Only the gateways' frames have the bound per iteration. The calls that other replica nodes forward have only their windows.
