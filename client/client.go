@@ -124,6 +124,8 @@ type Client struct {
 	// failover and recorder are nil without their options.
 	failover *failover
 	recorder *recorder
+	// isDraining is the result of the last check of the region. It belongs to failover.run.
+	isDraining bool
 	// acceptsPace means that a node may raise options.BatchInterval for its stream.
 	acceptsPace bool
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
@@ -29,6 +30,8 @@ type failover struct {
 	current atomic.Pointer[Client]
 	// isInDoubt means that the current region has yet to report that it is available.
 	isInDoubt atomic.Bool
+	// usesDrainingRegion means that no region is available, and that the current one still takes payments while it drains.
+	usesDrainingRegion atomic.Bool
 	// hasFailure means that an attempt has failed since the last check of the current region.
 	hasFailure atomic.Bool
 	stopped    chan struct{}
@@ -93,7 +96,7 @@ func (c *Client) moveOperations(operations []*operation, target *Client, now tim
 func (c *Client) waitForRegion(ctx context.Context, options SubmitOptions) SubmitOptions {
 	isSelected := func() bool {
 		current := c.getCurrent()
-		return !c.failover.isInDoubt.Load() && current.hasUsableNode() || current.findRejection() != nil
+		return (!c.failover.isInDoubt.Load() || c.failover.usesDrainingRegion.Load()) && current.hasUsableNode() || current.findRejection() != nil
 	}
 	if c.failover == nil || isSelected() {
 		return options
@@ -120,8 +123,10 @@ func (f *failover) run() {
 			doubt.Stop()
 			f.isInDoubt.Store(!isAvailable)
 			if checkTime = now; !isAvailable {
-				f.selectRegion(len(f.regions), statusRoundCount)
+				f.usesDrainingRegion.CompareAndSwap(true, current.isDraining)
+				isAvailable = f.selectRegion(len(f.regions), statusRoundCount)
 			}
+			f.usesDrainingRegion.Store(!isAvailable && f.selectDrainingRegion())
 		} else if current != home {
 			f.selectRegion(slices.Index(f.clients, current), 1)
 		}
@@ -136,8 +141,8 @@ func (f *failover) run() {
 	}
 }
 
-// selectRegion changes to the first available one of the first regionCount regions, other than the current one.
-func (f *failover) selectRegion(regionCount, roundCount int) {
+// selectRegion changes to the first available one of the first regionCount regions, other than the current one, and reports whether there is one.
+func (f *failover) selectRegion(regionCount, roundCount int) bool {
 	home := f.clients[0]
 	for index, region := range f.regions[:regionCount] {
 		if f.clients[index] == nil {
@@ -152,25 +157,38 @@ func (f *failover) selectRegion(regionCount, roundCount int) {
 		if candidate := f.clients[index]; candidate != f.current.Load() && candidate.waitUntilAvailable(roundCount) {
 			f.current.Swap(candidate).retries.nodeRecovered.notify()
 			f.isInDoubt.Store(false)
-			return
+			return true
 		}
 	}
+	return false
+}
+
+// selectDrainingRegion changes to the first region that was draining at its last check, and reports whether there is one.
+func (f *failover) selectDrainingRegion() bool {
+	index := slices.IndexFunc(f.clients, func(candidate *Client) bool { return candidate != nil && candidate.isDraining })
+	if index >= 0 {
+		f.current.Swap(f.clients[index]).retries.nodeRecovered.notify()
+	}
+	return index >= 0
 }
 
 // waitUntilAvailable reports whether a node of the client's region reports within the failover timeout that the region takes
-// writes. It asks up to roundCount samples of the nodes.
+// writes. It asks up to roundCount samples of the nodes, and sets c.isDraining.
 func (c *Client) waitUntilAvailable(roundCount int) bool {
 	timeout := c.options.FailoverTimeout
 	ctx, cancel := context.WithTimeout(c.lifetime, timeout)
 	defer cancel()
-	var isAvailable atomic.Bool
+	var isAvailable, isDraining atomic.Bool
 	for round := 0; ctx.Err() == nil; round++ {
 		for _, target := range c.sampleNodes(round == 0) {
 			go func() {
 				status, err := target.connection.GetStatus(ctx, new(pb.GetStatusRequest))
-				isOpen := !status.GetClosed() && status.GetRegionStates()[status.GetRegion()] == ""
+				isServing, state := (status.GetReady() || status.GetServing()) && !status.GetClosed(), status.GetRegionStates()[status.GetRegion()]
+				if isServing && state == config.RegionDraining.String() {
+					isDraining.Store(true)
+				}
 				// Another region would reject the same bearer token.
-				if (status.GetReady() || status.GetServing()) && isOpen || errors.Is(newAttemptError(target.name, err), ErrUnauthorized) {
+				if isServing && state == "" || errors.Is(newAttemptError(target.name, err), ErrUnauthorized) {
 					isAvailable.Store(true)
 					cancel()
 				}
@@ -178,6 +196,7 @@ func (c *Client) waitUntilAvailable(roundCount int) bool {
 		}
 		timing.WaitFor(ctx, timeout/time.Duration(roundCount))
 	}
+	c.isDraining = isDraining.Load()
 	return isAvailable.Load()
 }
 

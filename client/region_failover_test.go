@@ -109,6 +109,22 @@ func TestFirstWriteWaitsForAnAvailableRegion(t *testing.T) {
 	require.Regexp(t, `^eu\.`, response.GetId())
 }
 
+func TestDrainingRegionIsUsedWhileNoOtherIsAvailable(t *testing.T) {
+	endpoints, regions := startRegions(t, "us", "eu")
+	regions[0].isDraining.Store(true)
+	regions[1].isClosed.Store(true)
+	ledger := openFailoverClient(t, endpoints, "eu")
+	for _, expectedRegion := range []string{"us", "eu", "us"} {
+		regions[1].isClosed.Store(expectedRegion == "us")
+		_, err := ledger.Deposit(t.Context(), "us.a", 1) // After a change, only a failed attempt starts a check.
+		require.NoError(t, err)
+		waitUntil(t, func() bool { return ledger.GetCurrentRegion() == expectedRegion })
+		response, err := ledger.Deposit(t.Context(), "us.a", 1)
+		require.NoError(t, err)
+		require.Regexp(t, "^"+expectedRegion+`\.`, response.GetId())
+	}
+}
+
 func TestFeedAndStartedListStayInTheirRegion(t *testing.T) {
 	endpoints, regions := startRegions(t, "us", "eu")
 	regions[0].isClosed.Store(true)

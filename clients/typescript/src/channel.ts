@@ -5,6 +5,7 @@ import { Client as GrpcClient, credentials, Metadata, status, type ClientDuplexS
 import { AttemptError } from "./attempt-error.js";
 import { getHost, usesTls, type Endpoints } from "./endpoints.js";
 import { Ledger, ResultBatchSchema, type ResultBatch } from "./generated/escrowdb/v1/ledger_pb.js";
+import { ChannelSockets, SCHEME } from "./sockets.js";
 
 const CHANNEL_OPTIONS = {
   // Otherwise a new channel would get the hung connection of the one that it replaces.
@@ -47,6 +48,7 @@ function getPath(method: DescMethod): string {
 export class Channel {
   /** That of the node's certificate, once the handshake has shown it. */
   serialNumber = "";
+  readonly sockets: ChannelSockets;
   readonly #client: GrpcClient;
 
   constructor(
@@ -68,7 +70,8 @@ export class Channel {
       : credentials.createInsecure();
     // grpc-js would send an IP address as the TLS server name, which Node.js deprecates. The certificate is still checked against host.
     const nameOptions = isIP(host) === 0 ? {} : { "grpc.ssl_target_name_override": "escrowdb", "grpc.default_authority": address };
-    this.#client = new GrpcClient(`dns:${address}`, channelCredentials, { ...CHANNEL_OPTIONS, ...nameOptions });
+    this.sockets = new ChannelSockets(channelCredentials);
+    this.#client = new GrpcClient(`${SCHEME}:${address}`, channelCredentials, { ...CHANNEL_OPTIONS, ...nameOptions, ...this.sockets.options });
   }
 
   openStream(): ClientDuplexStream<Uint8Array, ResultBatch> {
@@ -94,6 +97,7 @@ export class Channel {
 
   close(): void {
     this.#client.close();
+    this.sockets.close();
   }
 
   #newMetadata(headers: Record<string, string>): Metadata {

@@ -59,7 +59,7 @@ export class Client {
 
   /** Makes all later reads of this client see the writes that `token` covers. It calls no node. */
   mergeConsistencyToken(token: string): void {
-    this.#caller.token.addToken(token);
+    this.#caller.token.addApplicationToken(token);
   }
 
   /** Opens an account. Its `id` is the idempotency key. */

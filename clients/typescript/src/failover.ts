@@ -14,6 +14,8 @@ export class Failover implements RegionOwner {
   readonly #timer: NodeJS.Timeout | undefined;
   /** Since when the client has waited for the current region to report that it is available, and the checks since then. */
   #doubt: { startTime: number; checkCount: number } | undefined;
+  /** No region is available, and the current one still takes payments while it drains. */
+  #usesDrainingRegion = false;
   #hasFailure = false;
   #checkCount = 0;
 
@@ -31,7 +33,8 @@ export class Failover implements RegionOwner {
 
   /** Is false while the current region may be lost, since the prefix of a new ID would bind a write to it. */
   get canMintId(): boolean {
-    return !this.#timer || (this.current.hasUsableNode && !this.#doubt?.checkCount) || this.current.findRejection() !== undefined;
+    const isSelected = this.#usesDrainingRegion || !this.#doubt?.checkCount;
+    return !this.#timer || (this.current.hasUsableNode && isSelected) || this.current.findRejection() !== undefined;
   }
 
   /** Calls `resolve` once, when a node or the current region has changed. Returns the function that cancels that. */
@@ -74,7 +77,7 @@ export class Failover implements RegionOwner {
     } else if (!this.current.hasUsableNode || (this.#hasFailure && isOutdated(this.current))) {
       this.#doubt = { startTime: now, checkCount: 0 };
     }
-    this.#hasFailure = false;
+    this.#hasFailure = this.#usesDrainingRegion = false;
     const lostCheckCount = (this.#doubt?.checkCount ?? 0) - CHECKS_PER_TIMEOUT;
     const isPollDue = ++this.#checkCount % CHECKS_PER_TIMEOUT === 0;
     if (this.#doubt) this.current.requestStatuses(Infinity);
@@ -89,6 +92,12 @@ export class Failover implements RegionOwner {
         return;
       }
       if (isPollDue || lostCheckCount >= 0) candidate.requestStatuses(1);
+    }
+    if (lostCheckCount < others.length * CHECKS_PER_TIMEOUT) return;
+    const draining = regions.map((name) => this.#getRegion(name)).find((region) => now - region.drainingTime <= failoverTimeoutMs && region.hasUsableNode);
+    if (draining) {
+      [this.current, this.#usesDrainingRegion] = [draining, true];
+      this.handleRegionChange();
     }
   }
 }

@@ -67,6 +67,8 @@ export class Node {
   #isSelected = false;
   #failureCount = 0;
   #silenceMs = 0;
+  /** That of the sockets at the last tick during a unary response. */
+  #receivedSize = 0;
   /** When the unanswered probe was sent. */
   #probeTime: number | undefined;
   /** Since when every message of this stream has had `notServing`. */
@@ -290,9 +292,11 @@ export class Node {
     this.setSelected(this.#isSelected);
   }
 
-  /** While `isReceiving` a unary response, the answer to a probe can queue behind it, so the node has as long as a new connection. */
+  /** While `isReceiving` a unary response, the answer to a probe can queue behind it, so any byte ends the silence, and the node has as long as a new connection. */
   #checkSilence(isReceiving: boolean): void {
-    this.#silenceMs += TICK_MS;
+    const previousSize = this.#receivedSize;
+    if (isReceiving) this.#receivedSize = this.#connection?.channel.sockets.getReceivedSize() ?? 0;
+    this.#silenceMs = this.#receivedSize === previousSize ? this.#silenceMs + TICK_MS : 0;
     const { silenceTimeoutMs } = this.owner.settings;
     const isNew = this.#minRoundTripMs === undefined;
     const timeoutMs = isNew ? CONNECT_GRACE_MS : silenceTimeoutMs + 2 * (this.#minRoundTripMs ?? 0);

@@ -30,6 +30,8 @@ function isGateway(node: Node): boolean {
 export class Region implements NodeOwner {
   /** When a node last reported that the region takes writes, in the clock of `performance.now`. */
   availableTime = -Infinity;
+  /** The same, for a report that it still takes payments while it is being retired. */
+  drainingTime = -Infinity;
   /** A status has listed none of the client's addresses. */
   isBehindProxy = false;
   /** A status has shown cluster version 6, which never falls. Until then, a node may be of a release that ignores its fields. */
@@ -177,6 +179,7 @@ export class Region implements NodeOwner {
   #adoptStatus(source: Node, nodeStatus: NodeStatus): void {
     if (!nodeStatus.ready && !nodeStatus.serving) this.#demoteNode(source);
     else if (!nodeStatus.closed && !Object.hasOwn(nodeStatus.regionStates, nodeStatus.region)) this.availableTime = performance.now();
+    else this.drainingTime = !nodeStatus.closed && nodeStatus.regionStates[nodeStatus.region] === "draining" ? performance.now() : -Infinity;
     const version = nodeStatus.version?.clusterVersion ?? 0;
     const message = `the cluster version is ${version}, and this client needs ${MIN_CLUSTER_VERSION}`;
     this.#versionFailure = version < MIN_CLUSTER_VERSION ? new AttemptError(source.endpoint.name, status.UNAVAILABLE, message) : undefined;

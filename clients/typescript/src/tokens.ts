@@ -1,10 +1,12 @@
+import { crc32 } from "node:zlib";
 import { InvalidRequestError } from "./errors.js";
 
-const ELEMENT_PATTERN = /^(v2\.c[0-9a-f]{8}\.r\d+(?:\.h\d+)?(?:\.e\d+)?)(\.n\d+\.s\d+(?:\.p(?:\d+|all))?)?\.t([0-9a-f]{16})(?:\.a[0-9a-f]{16})?$/;
-const FORMAT_1_PATTERN = /^[\w-]+$/;
+const ELEMENT_PATTERN = /^(v2\.c[0-9a-f]{8}\.r(\d+)(?:\.h(\d+))?(?:\.e(\d+))?)(\.n(\d+)\.s(\d+)(?:\.p(?:(\d+)|all))?)?\.t([0-9a-f]{16})(\.a[0-9a-f]{16})?$/;
+const MAX_HISTORY_ID = 2 ** 50;
 /** The limits on the elements that name a shard: in a token for the application, and in a client's own. A request may have 128. */
 const COMPACT_SHARD_ELEMENT_COUNT = 8;
 const MAX_SHARD_ELEMENT_COUNT = 64;
+const MAX_ORIGIN_COUNT = 64;
 
 /** One element of a consistency token (docs/consistency.md). One of format 1 is its own key and origin, so it is never merged. */
 interface Element {
@@ -23,11 +25,27 @@ function parseToken(token: string): Element[] {
     .map((text) => text.trim())
     .filter((text) => text !== "")
     .map((text) => {
-      const [, origin, shards = "", timestamp = ""] = ELEMENT_PATTERN.exec(text) ?? [];
-      if (origin !== undefined) return { text, origin, key: origin + shards, timestamp };
-      if (FORMAT_1_PATTERN.test(text)) return { text, origin: text, key: text, timestamp };
+      const element = parsePosition(text) ?? parseVector(text);
+      if (element) return element;
+      // A node would reject every read with it, and name nothing to remove.
       throw new InvalidRequestError(`consistency token has the malformed element ${JSON.stringify(text.slice(0, 200))}`);
     });
+}
+
+function parsePosition(text: string): Element | undefined {
+  const [, origin, region, historyId = 0, restoreCount = 0, shards = "", shardCount, shard, payeeShard = 0, timestamp = "", arrivalCount] =
+    ELEMENT_PATTERN.exec(text) ?? [];
+  const hasValidShards = shards === "" ? !arrivalCount : Number(shardCount) <= 0xffff && Math.max(Number(shard), Number(payeeShard)) < Number(shardCount);
+  const hasValidOrigin = Math.max(Number(region), Number(restoreCount)) <= 0xff && Number(historyId) <= MAX_HISTORY_ID;
+  return origin !== undefined && hasValidOrigin && hasValidShards ? { text, origin, key: origin + shards, timestamp } : undefined;
+}
+
+/** Format 1 is the base64 of a version byte, a 16-bit mask, 8 bytes for each of its bits, and a CRC-32, all little-endian. */
+function parseVector(text: string): Element | undefined {
+  const data = Buffer.from(text, "base64url");
+  if (data.toString("base64url") !== text || data.length < 3 || data[0] !== 1) return undefined;
+  const size = 3 + 8 * data.readUInt16LE(1).toString(2).replaceAll("0", "").length;
+  return data.length === size + 4 && data.readUInt32LE(size) === crc32(data.subarray(0, size)) ? { text, origin: text, key: text, timestamp: "" } : undefined;
 }
 
 /** Reports whether `token` has elements, and none of format 2, which would prove cluster version 6. */
@@ -53,6 +71,15 @@ export class TokenSet {
     for (const element of parseToken(token)) this.#addElement(element);
   }
 
+  /** Is `addToken` for a token of unknown source, which must not make the set exceed what a request may have. */
+  addApplicationToken(token: string): void {
+    const origins = new Set([...this.#summary.keys(), ...parseToken(token).map((element) => element.origin)]);
+    if (origins.size > Math.max(MAX_ORIGIN_COUNT, this.#summary.size)) {
+      throw new InvalidRequestError(`consistency token would give the client's ${origins.size} regions and restores, the limit is ${MAX_ORIGIN_COUNT}`);
+    }
+    this.addToken(token);
+  }
+
   /** Removes the origins that a node has rejected, and adds what `replacement` has instead. */
   replaceRejected(rejected: string, replacement: string): void {
     const origins = new Set(parseToken(rejected).map((element) => element.origin));
@@ -67,9 +94,10 @@ export class TokenSet {
     }
   }
 
-  /** Returns the token with its shards, for which a session read waits less. */
+  /** Returns the token with its shards, for which a session read waits less. The newest element is first, so that a truncation keeps it. */
   formatAll(): string {
-    return formatElements([...this.#regionElements.values(), ...this.#shardElements.values()]);
+    const elements = [...this.#regionElements.values(), ...this.#shardElements.values()];
+    return formatElements(elements.sort((first, second) => Number(first.timestamp < second.timestamp) - Number(first.timestamp > second.timestamp)));
   }
 
   /** Returns the shortest token that covers everything, for a linearizable read. */

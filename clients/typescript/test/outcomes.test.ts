@@ -153,6 +153,21 @@ test("a confirmation that the record lacks is an unknown outcome", async (contex
   assert.deepEqual(JSON.parse(lines[0] ?? ""), { request: { deposit: { account_id: "us.a", id: "us.k", amount: "5" } }, answer: null });
 });
 
+test("an exception of the record's stream is a record error", async (context) => {
+  const record = new Writable({ write: () => assert.fail("disk is full") });
+  const client = await openClient(context, { us: [new ScriptedNode()] }, { record });
+  for (const id of ["us.first", "us.second"]) await assert.rejects(client.deposit({ ...DEPOSIT, id }), { name: "RecordError", message: /disk is full/ });
+  await assert.rejects(client.createHold({ ...DEPOSIT, timeout: { seconds: 10n, nanos: -5 } }), InvalidRequestError);
+  await client.close();
+});
+
+test("merged tokens cannot exceed what a request may have", async (context) => {
+  const client = await openClient(context, { us: [new ScriptedNode()] });
+  const tokens = Array.from({ length: 200 }, (_, region) => `v2.c0000000a.r${region}.t0000000000000010`);
+  assert.throws(() => client.mergeConsistencyToken(tokens.join("~")), InvalidRequestError);
+  assert.equal(client.getConsistencyToken(), "");
+});
+
 test("a cluster of an earlier version is named as the cause", async (context) => {
   const node = new ScriptedNode();
   node.status.version = undefined;

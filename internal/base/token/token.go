@@ -2,6 +2,7 @@
 package token
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -72,12 +73,15 @@ func HasPosition(text string) bool { return strings.Contains(text, positionPrefi
 // CountElements returns the number of positions and vectors.
 func (t Token) CountElements() int { return len(t.Positions) + len(t.Vectors) }
 
-// String returns the text of t.
+// String returns the text of t. The newest position is first, so that a column which truncates the text keeps the last write.
 func (t Token) String() string {
 	var buffer [512]byte
 	text := buffer[:0]
-	for index := range t.Positions {
-		text = append(t.Positions[index].appendText(text), separator)
+	var positionBuffer [2 * CompactSize]Position
+	positions := append(positionBuffer[:0], t.Positions...)
+	slices.SortStableFunc(positions, func(a, b Position) int { return cmp.Compare(b.Timestamp, a.Timestamp) })
+	for index := range positions {
+		text = append(positions[index].appendText(text), separator)
 	}
 	for _, vector := range t.Vectors {
 		text = append(vector.appendText(text), separator)

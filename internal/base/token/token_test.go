@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 const documentedText = "v2.c9f3a01bc.r1.h1800000000000.e2.n32.s13.p27.t18fae27693b40000"
@@ -39,6 +40,25 @@ func TestParseRejectsAMalformedPosition(t *testing.T) {
 	}
 	_, err := Parse(strings.Repeat(documentedText+"~", MaxElements+1))
 	require.ErrorContains(t, err, "limit of 128")
+}
+
+func TestTruncatedTokenKeepsItsNewestWrite(t *testing.T) {
+	var merged Token
+	for shard := range uint16(4) {
+		merged = merged.AddPosition(Position{ShardCount: 4, Shard: shard, PayeeShard: shard, Timestamp: testTimestamp + uint64(shard)})
+	}
+	text, accepted := merged.String(), []Token{}
+	for size := 1; size < len(text); size++ {
+		if truncated, err := Parse(text[:size]); err == nil {
+			require.True(t, truncated.Covers(merged.Positions[3]), "truncated to %d", size)
+			accepted = append(accepted, truncated)
+		}
+	}
+	knownbugs.ExpectFailure(t, "truncated-token-gives-stale-read", func(t require.TestingT) {
+		for _, truncated := range accepted {
+			require.Len(t, truncated.Positions, len(merged.Positions))
+		}
+	})
 }
 
 func TestParseAcceptsSeveralTokensOfBothFormats(t *testing.T) {

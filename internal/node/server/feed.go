@@ -94,7 +94,10 @@ func (c *Converter) parseCursor(text string) (*wire.Position, error) {
 
 // ConvertFeedError is ConvertError for the response to a LIST_CHANGES request. It adds a rewind if a restore has ended the cursor.
 func (c *Converter) ConvertFeedError(request *wire.Request, response *wire.Response) error {
-	if response.Code != wire.Code_RESTORED || response.Details != nil {
+	// The router checks the consistency token first, and one restore can end both.
+	isLostToken := response.Details.GetCause() == pb.ErrorCause_token_lost
+	isEndedCursor := len(request.Position.GetFeedPositions()) > 0 && request.Position.RestoreCount != c.getRunningCluster().CountRestores()
+	if response.Code != wire.Code_RESTORED || response.Details != nil && (!isLostToken || !isEndedCursor) {
 		return ConvertError(response)
 	}
 	return c.addRewind(ConvertError(response), c.getServedCluster().GetHistoryID(), request.Position)

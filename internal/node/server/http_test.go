@@ -195,7 +195,7 @@ func TestHeadersReachBackendAndResponseToken(t *testing.T) {
 	f := startFixture(t, backend, nil)
 	vectorText := token.Vector{4}.String()
 	for sent, expected := range map[string]string{
-		formatTestToken(0, 4): token.Join(formatTestToken(0, 4), formatTestToken(1, 9)),
+		formatTestToken(0, 4): token.Join(formatTestToken(1, 9), formatTestToken(0, 4)),
 		formatTestToken(1, 4) + ", " + formatTestToken(1, 12): formatTestToken(1, 12),
 		vectorText: token.Join(formatTestToken(1, 9), vectorText),
 	} {

@@ -110,6 +110,14 @@ func TestRewindIsTheEarlierOfTheFinalTimeAndTheRestoresSince(t *testing.T) {
 		require.Equal(t, []any{test.expectedCode, test.expectedFinal, test.expectedStart}, []any{code, position.GetFeedFinal(), position.GetFeedStart()}, name)
 	}
 
+	for converter, expectsRewind := range map[*Converter]bool{newConverter(0, 100): false, newConverter(0, 100, 900): true} {
+		request := new(wire.Request)
+		require.NoError(t, converter.ConvertListChanges(&pb.ListChangesRequest{Cursor: cursor}, request))
+		lostToken := &wire.Response{Code: wire.Code_RESTORED, Details: &pb.ErrorDetails{Cause: pb.ErrorCause_token_lost, RejectedToken: "lost"}}
+		details := pb.FindErrorDetails(converter.ConvertFeedError(request, lostToken))
+		require.Equal(t, []any{"lost", expectsRewind}, []any{details.GetRejectedToken(), details.GetRewind() != nil}, "with a lost token")
+	}
+
 	rewound, _ := rewindCursor(newConverter(0, 100, 400), cursor)
 	again, _ := rewindCursor(newConverter(0, 100, 400, 200), renderCursor(newConverter(0, 100, 400), rewound, 800))
 	require.EqualValues(t, 201, again.FeedStart, "a second rewind may precede the first")

@@ -239,7 +239,19 @@ func (a *apiTest) testTokens(t *testing.T) {
 	merged := a.us.driver.runCommand(Command{Command: "merge_tokens", Tokens: tokens})
 	require.Nil(t, merged.Error)
 	requireCoverage(t, merged.Token, tokens...)
-	require.Equal(t, "invalid", a.us.driver.runCommand(Command{Command: "merge_tokens", Tokens: []string{written, "v2.c1"}}).Error.GetKind())
+	require.Contains(t, strings.Split(merged.Token, "~")[0], fmt.Sprintf(".t%016x", 1<<60+299), "the newest element is first")
+
+	// A node would reject each without rejected_token, so one in the client's token would fail all its reads.
+	const origin, timestamp = "v2.c9f3a01bc.r0", ".t18fae27693b40000"
+	for _, malformed := range []string{
+		"v2.c1", "undefined", "null", "AQEAMKLYgkx5-Rhgn4l6", "AQEAMKLYgkx5-Rhgn4l5A", origin + ".e256" + timestamp, "v2.c9f3a01bc.r256" + timestamp,
+		origin + ".h9999999999999999" + timestamp, origin + ".n4.s4" + timestamp, origin + ".n4.s0.p4" + timestamp, origin + ".n0.s0" + timestamp,
+		origin + ".n65536.s0" + timestamp, origin + timestamp + ".a0000000000000001",
+	} {
+		require.Equal(t, "invalid", a.us.driver.runCommand(Command{Command: "merge_tokens", Tokens: []string{written, malformed}}).Error.GetKind(), malformed)
+		require.Equal(t, "invalid", a.us.driver.runCommand(Command{Command: "state", Client: a.us.template.Client, MergeToken: malformed}).Error.GetKind(), malformed)
+	}
+	require.NotEmpty(t, a.us.getBalance(t, account), "a read after the rejected merges")
 }
 
 // requireCoverage also requires that a request may have the token merged.

@@ -213,7 +213,7 @@ func (f *faultTest) testRestore(t *testing.T) {
 	lost := f.runPayments(client.DefaultTimeout, func() { time.Sleep(time.Second) })
 	f.runStep(t, "lost answers", func(t *testing.T, r *traffic) {
 		r.feedCursor = requireResponse[pb.ListChangesResponse](t, r.instances[1], "ListChanges", &pb.ListChangesRequest{Partition: "1/2", PageSize: 1}).NextCursor
-		for _, instance := range r.instances[1:3] {
+		for _, instance := range r.instances[1:4] {
 			instance.requireConfirmation(t, "Deposit", &pb.DepositRequest{AccountId: r.payer + "-durable", Amount: 1})
 		}
 		r.instances[1].requireError(t, "invalid", "Deposit", &pb.DepositRequest{AccountId: r.payee, Id: "us.invalid", Amount: -1})
@@ -265,6 +265,7 @@ func (f *faultTest) testRestore(t *testing.T) {
 	f.requireExactlyOnce(t, "restore")
 	f.runStep(t, "rewind", func(t *testing.T, r *traffic) {
 		requireRewind(t, r.instances[1].withToken(""), "restored", r.feedCursor, "1/2")
+		requireRewind(t, r.instances[3], "restored", r.feedCursor, "1/2") // Its token has a lost write, and no read has replaced it.
 	})
 	f.runStep(t, "replayed refusal", func(t *testing.T, r *traffic) {
 		refusal := requireResponse[pb.Payment](t, r.instances[1], "GetPayment", &pb.GetPaymentRequest{AccountId: r.payer, PaymentId: "us.refused"})

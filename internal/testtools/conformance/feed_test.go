@@ -46,6 +46,7 @@ func (a *apiTest) testFeed(t *testing.T) {
 func requireRewind(t *testing.T, c remoteClient, kind, cursor, partition string) {
 	failure := c.sendRequest("list", "ListChanges", &pb.ListChangesRequest{Cursor: cursor}).Error
 	require.Equal(t, kind, failure.GetKind(), "%+v", failure)
+	require.NotEmpty(t, failure.RewindCursor, "%+v", failure)
 	rewound := &pb.ListChangesRequest{Cursor: failure.RewindCursor}
 	require.Equal(t, partition, requireResponse[pb.ListChangesResponse](t, c, "ListChanges", rewound).Partition)
 	requireItems[pb.Payment](t, c, "ListChanges", rewound)

@@ -1,9 +1,12 @@
 package example.woodhaven.escrowdb;
 
 import com.google.protobuf.Message;
+import example.woodhaven.escrowdb.v1.Configuration;
 import example.woodhaven.escrowdb.v1.CreateAccountRequest;
 import example.woodhaven.escrowdb.v1.Durability;
 import example.woodhaven.escrowdb.v1.ErrorDetails;
+import example.woodhaven.escrowdb.v1.PlacementHint;
+import example.woodhaven.escrowdb.v1.ReplayWritesRequest;
 import example.woodhaven.escrowdb.v1.WriteResponse;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -73,6 +76,11 @@ final class Call<R extends Message> {
 
   boolean needsId() {
     return isWrite && !(request instanceof CreateAccountRequest) && Methods.getText(request, "id").isEmpty();
+  }
+
+  /** Reports whether the request changes something and has no ID, so that a retry's error does not rule out an earlier execution. */
+  boolean isWriteWithoutId() {
+    return request instanceof PlacementHint || request instanceof ReplayWritesRequest || request instanceof Configuration;
   }
 
   boolean needsTwoRegions() {

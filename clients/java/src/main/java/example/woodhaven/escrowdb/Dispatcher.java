@@ -251,7 +251,8 @@ final class Dispatcher {
     if (call.settings.token() == null && !details.getRejectedToken().isEmpty()) {
       tokens.replaceRejected(details);
     }
-    boolean mayBeExecuted = call.isWrite && (rejection.orElse(null) instanceof RestoredException || failure.isUnauthorized() && call.failureCount > 0);
+    boolean mayBeExecuted = call.isWrite && (rejection.orElse(null) instanceof RestoredException || failure.isUnauthorized() && call.failureCount > 0)
+        || call.isWriteWithoutId() && call.failureCount > 0;
     if (rejection.isEmpty() || mayBeExecuted) {
       failCall(call, call.newNoAnswerException("no retry can succeed"));
     } else {

@@ -26,7 +26,7 @@ final class Failover {
 
   /** Reports whether a new ID may get the current region's prefix, which binds its write to that region for good. */
   boolean canMintId() {
-    return regions.size() == 1 || current.isAvailable();
+    return regions.size() == 1 || current.isAvailable() || hasTriedAllRegions() && current.isDraining();
   }
 
   Region selectRegion(Call<?> call) {
@@ -49,6 +49,14 @@ final class Failover {
         return;
       }
     }
+    if (hasTriedAllRegions()) {
+      current = regions.stream().filter(Region::isDraining).findFirst().orElse(current);
+    }
+  }
+
+  /** Reports whether each region has had a timeout to become available. One that drains is then better than none. */
+  private boolean hasTriedAllRegions() {
+    return unavailableMillis >= regions.size() * timeoutMillis;
   }
 
   private static boolean isValidInAnyRegion(Message request) {

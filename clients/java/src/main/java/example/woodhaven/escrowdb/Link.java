@@ -13,12 +13,14 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +44,8 @@ final class Link extends ClientCall.Listener<ResultBatch> {
   private static final int GATEWAY_BURST_SIZE = 4;
   private static final int MAX_BATCH_COUNT = 1024;
   private static final int MAX_BATCH_SIZE = 1 << 20;
+  /** Leaves most of the node's limit on a stream's operations to writes and probes, since a read can wait for a cut-off region. */
+  private static final int MAX_SENT_READ_COUNT = 6144;
 
   final Node node;
   final Region region;
@@ -57,6 +61,9 @@ final class Link extends ClientCall.Listener<ResultBatch> {
   /** In the order of sending. */
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private List<Call<?>> unsent = new ArrayList<>();
+  /** The unsent reads, of which a flush takes as many as MAX_SENT_READ_COUNT allows. */
+  private final Queue<Call<?>> deferredReads = new ArrayDeque<>();
+  private int sentReadCount;
   private Future<?> flushTimer;
   private long flushDueNanos;
   private long flushTimeNanos = System.nanoTime();
@@ -122,7 +129,7 @@ final class Link extends ClientCall.Listener<ResultBatch> {
   }
 
   boolean isIdle() {
-    return attempts.isEmpty() && unsent.isEmpty() && unaryAttempts.isEmpty();
+    return attempts.isEmpty() && unsent.isEmpty() && deferredReads.isEmpty() && unaryAttempts.isEmpty();
   }
 
   void markStatusStale() {
@@ -147,9 +154,16 @@ final class Link extends ClientCall.Listener<ResultBatch> {
           response -> dispatcher.handleResponse(call, this, response), failure -> dispatcher.handleFailure(call, this, failure)));
       return;
     }
-    unsent.add(call);
-    long paceMicros = (call.isWrite || !node.isGateway ? 1L : READ_PACE_FACTOR) * Integer.toUnsignedLong(advice.getBatchIntervalUs());
-    long dueNanos = flushTimeNanos + TimeUnit.MICROSECONDS.toNanos(Math.min(paceMicros, MAX_PACE_MICROS)) - (call.isWrite ? burstCreditNanos : 0);
+    (call.isWrite ? unsent : deferredReads).add(call);
+    scheduleFlush(call.isWrite);
+  }
+
+  private void scheduleFlush(boolean isWrite) {
+    if (!isWrite && (deferredReads.isEmpty() || sentReadCount >= MAX_SENT_READ_COUNT)) {
+      return;
+    }
+    long paceMicros = (isWrite || !node.isGateway ? 1L : READ_PACE_FACTOR) * Integer.toUnsignedLong(advice.getBatchIntervalUs());
+    long dueNanos = flushTimeNanos + TimeUnit.MICROSECONDS.toNanos(Math.min(paceMicros, MAX_PACE_MICROS)) - (isWrite ? burstCreditNanos : 0);
     if (flushTimer == null || dueNanos - flushDueNanos < 0) {
       if (flushTimer != null) {
         flushTimer.cancel(false);
@@ -172,6 +186,10 @@ final class Link extends ClientCall.Listener<ResultBatch> {
     long maxCreditNanos = node.isGateway ? (GATEWAY_BURST_SIZE - 1) * paceNanos : 0;
     burstCreditNanos = Math.max(0, Math.min(burstCreditNanos + (nowNanos - flushTimeNanos) - paceNanos, maxCreditNanos));
     flushTimeNanos = nowNanos;
+    for (int readCount = sentReadCount; readCount < MAX_SENT_READ_COUNT && !deferredReads.isEmpty();) {
+      readCount += deferredReads.element().hasEnded() ? 0 : 1;
+      unsent.add(deferredReads.remove());
+    }
     Map<String, List<Call<?>>> callsByToken = new HashMap<>();
     for (Call<?> call : unsent) {
       if (!call.hasEnded()) {
@@ -189,6 +207,7 @@ final class Link extends ClientCall.Listener<ResultBatch> {
         Call<?> call = calls.get(index);
         Operation operation = Methods.wrapOperation(call.request).setTag(++nextTag).build();
         attempts.put(nextTag, new Attempt(call, flushTimeNanos, getTimeMillis() + Call.ATTEMPT_TIMEOUT_MILLIS + ANSWER_MARGIN_MILLIS));
+        sentReadCount += call.isWrite ? 0 : 1;
         size += operation.getSerializedSize();
         batch.addOperations(operation).setTimeoutMs((int) Math.max(batch.getTimeoutMs(), Math.min(call.getRemainingMillis(), Call.ATTEMPT_TIMEOUT_MILLIS)));
       }
@@ -210,7 +229,7 @@ final class Link extends ClientCall.Listener<ResultBatch> {
       finishProbe();
     }
     for (Result result : batch.getResultsList()) {
-      Attempt attempt = attempts.remove(result.getTag());
+      Attempt attempt = removeAttempt(result.getTag());
       if (attempt != null) {
         // The first probes may have waited behind the start of this process, and a node that answers its operations gets no others.
         minRoundTripMillis = Math.min(minRoundTripMillis, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - attempt.sendTimeNanos()));
@@ -223,6 +242,16 @@ final class Link extends ClientCall.Listener<ResultBatch> {
       fetchStatusIfDue();
       dispatcher.dispatchWaitingCalls();
     }
+  }
+
+  /** Returns null for an attempt that has ended. */
+  private Attempt removeAttempt(long tag) {
+    Attempt attempt = attempts.remove(tag);
+    if (attempt != null && !attempt.call().isWrite) {
+      sentReadCount--;
+      scheduleFlush(false);
+    }
+    return attempt;
   }
 
   private void finishProbe() {
@@ -278,7 +307,7 @@ final class Link extends ClientCall.Listener<ResultBatch> {
       if (oldest.getValue().dueTimeMillis() > getTimeMillis()) {
         break;
       }
-      dispatcher.handleFailure(attempts.remove(oldest.getKey()).call(), this, Failure.fromMessage(node.address, "the attempt has timed out"));
+      dispatcher.handleFailure(removeAttempt(oldest.getKey()).call(), this, Failure.fromMessage(node.address, "the attempt has timed out"));
     }
     for (UnaryAttempt attempt : List.copyOf(unaryAttempts)) {
       if ((attempt.call.hasEnded() || attempt.isOverdue()) && unaryAttempts.remove(attempt)) {
@@ -288,7 +317,7 @@ final class Link extends ClientCall.Listener<ResultBatch> {
   }
 
   private void fetchStatusIfDue() {
-    if (!isResponsive || isFetchingStatus || getTimeMillis() < statusDueMillis || !isStatusStale && isHealthy() && !status.getClosed()) {
+    if (!isResponsive || isFetchingStatus || getTimeMillis() < statusDueMillis || !isStatusStale && isHealthy() && region.getState(status).isEmpty()) {
       return;
     }
     // A node that is known to be unavailable is asked less often than one whose state is in doubt.
@@ -327,6 +356,9 @@ final class Link extends ClientCall.Listener<ResultBatch> {
 
   private void failAttempts(Failure failure) {
     final List<Call<?>> queued = unsent;
+    queued.addAll(deferredReads);
+    deferredReads.clear();
+    sentReadCount = 0;
     final List<Attempt> sent = List.copyOf(attempts.values());
     final List<UnaryAttempt> unary = List.copyOf(unaryAttempts);
     unsent = new ArrayList<>();

@@ -50,8 +50,22 @@ final class Region {
 
   /** Reports whether the region takes writes. */
   boolean isAvailable() {
+    return hasState("");
+  }
+
+  /** Reports whether the region is being retired, and still takes payments. */
+  boolean isDraining() {
+    return hasState("draining");
+  }
+
+  /** Returns "closed", the region's entry in region_states, or the empty string for an open region. */
+  String getState(NodeStatus status) {
+    return status.getClosed() ? "closed" : status.getRegionStatesOrDefault(name, "");
+  }
+
+  private boolean hasState(String state) {
     for (Link link : links) {
-      if (link.isHealthy() && link.status != null && !link.status.getClosed() && !link.status.containsRegionStates(name)) {
+      if (link.isHealthy() && link.status != null && getState(link.status).equals(state)) {
         return true;
       }
     }
@@ -98,6 +112,8 @@ final class Region {
 
   /** Follows the cluster version, nodes and revocations in status. A list without any known address is ignored, since the client then uses a proxy. */
   void adoptStatus(NodeStatus status) {
+    // An idle link gets no message that would tell it of the change.
+    links.stream().filter(link -> link.status != null && !getState(link.status).equals(getState(status))).forEach(Link::markStatusStale);
     dispatcher.hasVersion6 |= status.getVersion().getClusterVersion() >= 6;
     dispatcher.channels.addRevocations(status.getRevokedCertificatesList());
     if (status.getConfigurationVersion() < configurationVersion

@@ -16,10 +16,11 @@ final class TokenSet {
   /** The limit on the elements that name a shard. It holds every pair of 4 shards, and keeps a session read within one TCP segment. */
   private static final int MAX_SHARD_POSITIONS = 16;
   private static final int MAX_ELEMENTS = 128;
+  private static final long MAX_HISTORY_ID = 1L << 50;
   private static final Pattern SEPARATOR = Pattern.compile("[~,]");
   private static final Pattern POSITION = Pattern.compile(
-      "(v2\\.c[0-9a-f]{8}\\.r\\d{1,3}(?:\\.h\\d{1,16})?(?:\\.e\\d{1,3})?)(\\.n\\d{1,5}\\.s\\d{1,5}(?:\\.p(?:\\d{1,5}|all))?)?"
-          + "(\\.t[0-9a-f]{16})(\\.a[0-9a-f]{16})?");
+      "(?<origin>v2\\.c[0-9a-f]{8}\\.r(?<r>\\d{1,3})(?:\\.h(?<h>\\d{1,16}))?(?:\\.e(?<e>\\d{1,3}))?)"
+          + "(?<shards>\\.n(?<n>\\d{1,5})\\.s(?<s>\\d{1,5})(?:\\.p(?:(?<p>\\d{1,5})|all))?)?(?<t>\\.t[0-9a-f]{16})(?<a>\\.a[0-9a-f]{16})?");
   private static final Comparator<Position> BY_PROGRESS = Comparator.comparing(Position::timestamp).thenComparing(Position::arrivalCount);
 
   private final Map<String, Position> shardPositions = new TreeMap<>();
@@ -78,11 +79,14 @@ final class TokenSet {
     addToken(details.getReplacementToken());
   }
 
-  /** Returns a token that covers the set, and names shards where it can. */
+  /** Returns a token that covers the set, and names shards where it can. The newest position is first, so that a truncation keeps it. */
   synchronized String formatToken() {
-    List<String> elements = new ArrayList<>(vectors);
-    regionPositions.values().forEach(position -> elements.add(position.toString()));
-    shardPositions.values().forEach(position -> elements.add(position.toString()));
+    List<Position> positions = new ArrayList<>(regionPositions.values());
+    positions.addAll(shardPositions.values());
+    positions.sort(BY_PROGRESS.reversed());
+    List<String> elements = new ArrayList<>();
+    positions.forEach(position -> elements.add(position.toString()));
+    elements.addAll(vectors);
     return String.join("~", elements);
   }
 
@@ -127,8 +131,8 @@ final class TokenSet {
     for (String part : SEPARATOR.split(token)) {
       String element = part.strip();
       Matcher fields = POSITION.matcher(element);
-      if (fields.matches()) {
-        parsed.positions().add(new Position(fields.group(1), getGroup(fields, 2), fields.group(3), getGroup(fields, 4)));
+      if (fields.matches() && hasValidRanges(fields)) {
+        parsed.positions().add(new Position(fields.group("origin"), getGroup(fields, "shards"), fields.group("t"), getGroup(fields, "a")));
       } else if (!element.isEmpty()) {
         try {
           VectorTokens.parseVector(element);
@@ -144,8 +148,19 @@ final class TokenSet {
     return parsed;
   }
 
-  private static String getGroup(Matcher fields, int index) {
-    return Optional.ofNullable(fields.group(index)).orElse("");
+  /** A node would reject every read with an element that is out of range, and name nothing to remove. */
+  private static boolean hasValidRanges(Matcher fields) {
+    boolean hasValidShards = fields.group("shards") == null ? fields.group("a") == null
+        : getNumber(fields, "n") <= 0xffff && Math.max(getNumber(fields, "s"), getNumber(fields, "p")) < getNumber(fields, "n");
+    return hasValidShards && Math.max(getNumber(fields, "r"), getNumber(fields, "e")) <= 0xff && getNumber(fields, "h") <= MAX_HISTORY_ID;
+  }
+
+  private static long getNumber(Matcher fields, String name) {
+    return fields.group(name) == null ? 0 : Long.parseLong(fields.group(name));
+  }
+
+  private static String getGroup(Matcher fields, String name) {
+    return Optional.ofNullable(fields.group(name)).orElse("");
   }
 
   private static InvalidRequestException newTokenException(String token, String cause) {

@@ -5,13 +5,16 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import example.woodhaven.escrowdb.v1.Account;
 import example.woodhaven.escrowdb.v1.CaptureHoldRequest;
 import example.woodhaven.escrowdb.v1.Durability;
 import example.woodhaven.escrowdb.v1.ErrorCause;
+import example.woodhaven.escrowdb.v1.PlacementHint;
 import example.woodhaven.escrowdb.v1.Reason;
 import example.woodhaven.escrowdb.v1.Result;
 import example.woodhaven.escrowdb.v1.Status;
 import example.woodhaven.escrowdb.v1.WriteResponse;
+import io.grpc.Metadata;
 import io.grpc.Status.Code;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +79,37 @@ final class OutcomeTest extends ClientFixture {
   void unauthorizedRetryHasAnUnknownOutcome() {
     node.script = operation -> createError(node.batches.size() == 1 ? Code.DEADLINE_EXCEEDED : Code.UNAUTHENTICATED);
     assertFails(UnknownOutcomeException.class, client.deposit(DEPOSIT));
+  }
+
+  @Test
+  void rejectionAfterAnUnansweredHintIsNotFinal() throws IOException {
+    PlacementHint hint = PlacementHint.getDefaultInstance();
+    FakeNode hinted = startNode(hint, hint);
+    AtomicInteger attemptCount = new AtomicInteger();
+    hinted.unaryScript = (request, call) ->
+        call.close((attemptCount.incrementAndGet() == 1 ? Code.UNAVAILABLE : Code.UNAUTHENTICATED).toStatus(), new Metadata());
+    assertFails(UnavailableException.class, openClient(hinted).setPlacementHint(hint));
+    assertFails(UnauthorizedException.class, openClient(hinted).setPlacementHint(hint));
+  }
+
+  @Test
+  void blockedReadsLeaveRoomForWrites() throws InterruptedException {
+    AtomicInteger readCount = new AtomicInteger();
+    CompletableFuture<Integer> readCountAtDeposit = new CompletableFuture<>();
+    node.script = operation -> {
+      if (operation.hasDeposit()) {
+        readCountAtDeposit.complete(readCount.get());
+        return FakeNode.confirmOperation(operation);
+      }
+      readCount.incrementAndGet();
+      return readCountAtDeposit.isDone() ? Result.newBuilder().setAccount(Account.getDefaultInstance()) : null;
+    };
+    EscrowClient reader = client.withTimeout(Duration.ofSeconds(50));
+    List<CompletableFuture<Account>> reads = Stream.generate(() -> reader.getAccount(READ)).limit(20_000).toList();
+    waitUntil(() -> readCount.get() > 0);
+    reader.deposit(DEPOSIT).join();
+    assertTrue(readCountAtDeposit.join() < reads.size(), readCountAtDeposit.join() + " reads have preceded the deposit");
+    reads.forEach(CompletableFuture::join);
   }
 
   @Test

@@ -33,7 +33,7 @@ final class TokenTest extends ClientFixture {
     String token = EscrowClient.mergeTokens(IntStream.range(0, 200).mapToObj(shard -> formatPosition("r0.n256.s" + shard, shard + 1)).toArray(String[]::new));
     List<String> elements = List.of(token.split("~"));
     assertEquals(17, elements.size());
-    assertEquals(formatPosition("r0", 184), elements.get(0));
+    assertEquals(formatPosition("r0", 184), elements.get(16));
     IntStream.range(184, 200).forEach(shard -> assertTrue(elements.contains(formatPosition("r0.n256.s" + shard, shard + 1))));
   }
 
@@ -74,6 +74,6 @@ final class TokenTest extends ClientFixture {
     lost.getErrorBuilder().getDetailsBuilder().setRejectedToken(formatPosition("r0", 16)).setReplacementToken(formatPosition("r0", 5));
     node.script = operation -> lost;
     assertFails(RestoredException.class, client.getAccount(READ));
-    assertEquals(formatPosition("r0", 5) + "~" + OTHER, client.getConsistencyToken());
+    assertEquals(OTHER + "~" + formatPosition("r0", 5), client.getConsistencyToken());
   }
 }
