@@ -14,7 +14,9 @@ with the same bytes. `IsDamage` is unchanged, so restore points, uploads and the
 store for another object, for which it tries one of each section. Such a repair starts no rebuild from the local history, which would wait for the unreadable object without end.
 See also [unreadable-objects-block-repairs](unreadable-objects-block-repairs.md).
 
-**Open.** If those reads fail too, as for a whole unreadable segment, the repair takes that for an outage. Repairing regardless would fetch objects from other regions throughout every outage. An answer of "not found" for an unused name
-proves nothing, since a store whose decryption is denied gives it too. A one-region cluster has no other source than the parity.
+**Third fix.** If those reads failed too, as for a whole unreadable segment, the repair took that for an outage. It now also tries an object of the shard's first and last segment, and queues the unreadable object that has blocked it.
+Repairing regardless would fetch objects from other regions throughout every outage. An answer of "not found" for an unused name proves nothing, since a store whose decryption is denied gives it too.
+This costs up to two more failed reads per repair attempt during an outage. A one-region cluster has no other source than the parity; see [k15](k15-lost-segment-not-repaired.md).
+The change was reverted once, since a test of the mirror stalled with it. That test passed with it again, in 96 schedules, once a follower sent the parts that its leader had skipped.
 
-**Tests.** `TestObjectWhoseReadsKeepFailingIsRepaired`, `TestUnreadableObjectIsRepairedWithoutItsParity` and `TestRepairDuringAnOutageAsksNoPeer`. `TestUnreadableSegmentIsRepaired` is expected to fail.
+**Tests.** `TestObjectWhoseReadsKeepFailingIsRepaired`, `TestUnreadableObjectIsRepairedWithoutItsParity`, `TestRepairDuringAnOutageAsksNoPeer` and `TestUnreadableSegmentIsRepaired`.

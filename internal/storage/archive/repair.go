@@ -68,8 +68,9 @@ type Repair struct {
 	// isStoreProbed means that the store has served an object after such an error of another member of the parity group.
 	isStoreProbed bool
 
-	// FetchMirror may be set right after StartRepair.
-	FetchMirror MirrorFetcher
+	// FetchMirror and OtherSegments may be set right after StartRepair. Those show that the store is up if the whole segment is unreadable.
+	FetchMirror   MirrorFetcher
+	OtherSegments []Segment
 	// IsFromPeer means that the payload came from another region.
 	IsFromPeer bool
 	// Blocker is a damaged or unreadable object that has kept the repair from using the parity, if its Section is not 0.
@@ -158,19 +159,27 @@ func (r *Repair) confirmFailure(proceed func()) {
 	})
 }
 
-// listProbes returns one object of each section, except for the repaired one and failed.
-func (r *Repair) listProbes(failed ObjectID) []ObjectID {
+// listProbes returns one object of each section, except for the repaired one and failed, and then one of each of OtherSegments.
+func (r *Repair) listProbes(failed ObjectID) (probes []checkedObject) {
 	others := slices.DeleteFunc(r.segment.ListObjects(), func(id ObjectID) bool { return id == r.id || id == failed })
-	return slices.CompactFunc(others, func(a, b ObjectID) bool { return a.Section == b.Section })
+	for _, id := range slices.CompactFunc(others, func(a, b ObjectID) bool { return a.Section == b.Section }) {
+		probes = append(probes, checkedObject{&r.segment, id})
+	}
+	for _, other := range r.OtherSegments {
+		if objects := other.ListObjects(); len(objects) > 0 {
+			probes = append(probes, checkedObject{&other, objects[0]})
+		}
+	}
+	return probes
 }
 
 // probeStore calls proceed once the store has served one of probes. Otherwise it may be down, and the repair ends with cause.
-func (r *Repair) probeStore(probes []ObjectID, cause error, proceed func()) {
+func (r *Repair) probeStore(probes []checkedObject, cause error, proceed func()) {
 	if len(probes) == 0 {
 		r.finishRepair(cause)
 		return
 	}
-	r.segment.readPages(r.store, probes[0], 0, 1, func(_ []byte, err error) {
+	probes[0].segment.readPages(r.store, probes[0].id, 0, 1, func(_ []byte, err error) {
 		if r.isStoreProbed = err == nil; r.isStoreProbed {
 			proceed()
 		} else {
@@ -180,7 +189,7 @@ func (r *Repair) probeStore(probes []ObjectID, cause error, proceed func()) {
 }
 
 func (r *Repair) failOnObject(id ObjectID, err error) {
-	if IsDamage(err) {
+	if IsDamage(err) || r.isStoreProbed {
 		r.Blocker = id
 	}
 	r.finishRepair(fmt.Errorf("read %s: %w", id.GetName(), err))

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/storage/archive"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // findDeletedObject returns the name of the first object of a section in a segment of us that the leader has deleted.
@@ -96,5 +95,5 @@ func TestUnreadableSegmentIsRepaired(t *testing.T) {
 	}
 	require.Contains(t, store.unreadable, f.findDeletedObject(1, archive.SectionStreams))
 	f.runFor(20 * time.Second)
-	knownbugs.ExpectFailure(t, "unreadable-object-never-repaired", func(t require.TestingT) { require.Empty(t, store.unreadable) })
+	require.Empty(t, store.unreadable)
 }

@@ -133,6 +133,13 @@ func (r *repairer) startRepair(object *damagedObject) {
 	if r.mirror.isEnabled() {
 		object.repair.FetchMirror = r.mirror.fetchPart
 	}
+	for _, number := range slices.Compact([]int{0, r.ledger.History.GetArchiveProgress().UploadedCount - 1}) {
+		if number != int(object.id.Number) {
+			segment, err := r.ledger.History.DescribeSegment(number)
+			r.turn.RecordFailure(err)
+			object.repair.OtherSegments = append(object.repair.OtherSegments, segment)
+		}
+	}
 }
 
 // continueRepair moves an object whose repair has failed to the end of the queue.
