@@ -132,9 +132,6 @@ var nodeColumns = []struct {
 
 // formatWorstNodes lists the slowest leaders, the node with the maximum of each column, and the medians.
 func (r *Report) formatWorstNodes() string {
-	if len(r.PerNode) == 0 {
-		return ""
-	}
 	var leaders, followers []*NodeUsage
 	for index := range r.PerNode {
 		if node := &r.PerNode[index]; len(node.LedShards) > 0 {
@@ -142,6 +139,9 @@ func (r *Report) formatWorstNodes() string {
 		} else if !node.isGateway {
 			followers = append(followers, node)
 		}
+	}
+	if len(leaders)+len(followers) == 0 {
+		return ""
 	}
 	slices.SortStableFunc(leaders, func(a, b *NodeUsage) int { return cmp.Compare(b.LocalP99Ms, a.LocalP99Ms) })
 	text, nodes, listed := "\nWORST NODES\tLEADS", slices.Concat(leaders, followers), slices.Clone(leaders[:min(len(leaders), worstRowCount)])

@@ -85,3 +85,7 @@ func TestSummariesCoverAllWindows(t *testing.T) {
 	expected := ShardTimeline{LongestGapMs: 23_023, LongestGapStartSeconds: 7.007, WindowOnTimeShares: []float64{1, 1, 0, 0, 0, 0, 0.5}}
 	require.Equal(t, expected, report.PerShard[0].ShardTimeline)
 }
+
+func TestReportOfOnlyGatewaysListsNoWorstNodes(t *testing.T) {
+	require.Empty(t, (&Report{PerNode: []NodeUsage{{isGateway: true}}}).formatWorstNodes())
+}
