@@ -208,10 +208,11 @@ func (h *Host) hasDurableConfiguration() bool {
 	return h.membership.isConfirmed && !h.membership.isUnstored
 }
 
-// confirmConfiguration looks for a sender with the same configuration that leads, or can lead, and so has a current one itself.
+// confirmConfiguration looks for a sender with the same configuration that leads a group, and so exchanges its own with a majority.
+// Any other node may have missed a revocation, and no command waits for a witness.
 func (h *Host) confirmConfiguration(from config.NodeID, envelope *wire.Envelope) {
 	if state := &h.membership; !state.isConfirmed && envelope.ConfigurationDigest == state.digest {
-		state.isConfirmed = envelope.CanLead || slices.ContainsFunc(h.Leaders, func(leader turn.Leader) bool { return leader.Term > 0 && leader.Node == from })
+		state.isConfirmed = slices.ContainsFunc(h.Leaders, func(leader turn.Leader) bool { return leader.Term > 0 && leader.Node == from })
 	}
 }
 

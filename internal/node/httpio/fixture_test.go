@@ -76,7 +76,7 @@ func (f *fixture) openCall(request *Request) Call {
 	if len(request.GetHeader("Authorization")) > 0 {
 		request.MarkAuthenticated()
 	}
-	switch strings.Split(request.Target, "/")[1] {
+	switch strings.Split(request.Target+"/", "/")[1] {
 	case "reject":
 		_ = request.Send(&Response{Status: http.StatusUnauthorized, Header: []Field{{"Reason", "a\r\nInjected: b"}}, IsLast: true})
 		return nil

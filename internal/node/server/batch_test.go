@@ -11,6 +11,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -33,12 +37,30 @@ func FuzzBoundedBatchMatchesGeneratedDecoder(f *testing.F) {
 		var actual boundedBatch
 		require.NoError(t, actual.UnmarshalVT(previous))
 		input := append([]byte(nil), data...)
-		if actual.UnmarshalVT(input) == nil && actual.operationCount <= MaxBatchOperations && actual.scanErr == nil && actual.operationErrors == nil {
+		if actual.UnmarshalVT(input) == nil && actual.operationCount <= MaxBatchOperations {
+			if actual.scanErr != nil || actual.operationErrors != nil {
+				require.True(t, proto.Unmarshal(data, &expected) != nil || hasUnknownFieldOrLongList(expected.ProtoReflect(), data), "the scan has rejected a valid batch")
+				return
+			}
 			clear(input) // gRPC reuses its buffer.
 			require.NoError(t, expected.UnmarshalVT(data))
 			requireProtoEqual(t, &expected, &actual.batch)
 		}
 	})
+}
+
+// hasUnknownFieldOrLongList may also report a message that has been merged from several occurrences, or lost a field of a map entry or a oneof.
+func hasUnknownFieldOrLongList(message protoreflect.Message, data []byte) (isFound bool) {
+	_ = protorange.Range(message, func(values protopath.Values) error {
+		switch value := values.Index(-1).Value.Interface().(type) {
+		case protoreflect.Message:
+			isFound = isFound || len(value.GetUnknown()) > 0
+		case interface{ Len() int }:
+			isFound = isFound || len(values.Path) > 2 && value.Len() > MaxMetadataEntries
+		}
+		return nil
+	})
+	return isFound || proto.Size(message.Interface()) != len(data)
 }
 
 // singleBatchStream receives one batch, and passes on the size of each message of results.

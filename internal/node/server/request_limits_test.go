@@ -221,3 +221,16 @@ func TestNodeWithoutStoredStateTrustsNoTokenOfItsFile(t *testing.T) {
 	httpStatus, _ = f.sendHTTP(t, deposit, body)
 	require.Equal(t, http.StatusOK, httpStatus)
 }
+
+func TestTwoRegionsIsInvalidInAClusterOfOneRegion(t *testing.T) {
+	backend := &fixedBackend{response: &wire.Response{Code: wire.Code_NOT_FOUND}}
+	f := startFixture(t, backend, nil)
+	single := f.server.service.cluster.Load().Clone()
+	single.Regions = single.Regions[:1]
+	f.server.SetCluster(single)
+	deposit := &pb.DepositRequest{AccountId: "us.a", Id: "us.1", Amount: 1, Durability: pb.Durability_two_regions}
+	_, err := f.client.Deposit(withAuthorization(t.Context(), f.writeHeader), deposit)
+	require.Equal(t, codes.InvalidArgument, status.Code(err))
+	require.Equal(t, "durability", pb.FindErrorDetails(err).GetField())
+	require.False(t, backend.getLastRequest().IsWrite())
+}

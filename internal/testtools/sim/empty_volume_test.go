@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -15,10 +16,14 @@ func TestNodeOnAnEmptyVolumeIsCurrentOnlyWithItsPeersConfiguration(t *testing.T)
 	servers := r.regions[regionUS].servers
 	installed, next := gateway.cluster, servers[0].process.host.Cluster.NewSuccessor()
 	secret := next.AddToken("later", config.ScopeRead)
-	servers[0].process.host.SetCluster(next)
-	r.runFor(3 * time.Second)
+	witnesses := slices.DeleteFunc(slices.Clone(r.nodes), func(target *node) bool { return !r.cluster.GetNode(target.id).Witness })
+	require.NotEmpty(t, witnesses)
+	killProcesses(witnesses...)
+	for _, server := range servers {
+		server.cluster = next // The command waits until each has stored it.
+	}
 
-	// The two nodes reach only each other, and agree on the installed file.
+	// The two nodes reach only each other and the witnesses, which have missed the change.
 	emptied := []*node{gateway, servers[2]}
 	killProcesses(r.nodes...)
 	servers[2].replaceDisk(memfs.New())
@@ -26,6 +31,9 @@ func TestNodeOnAnEmptyVolumeIsCurrentOnlyWithItsPeersConfiguration(t *testing.T)
 		target.cluster = installed
 		target.startProcess()
 	}
+	r.options.SkipWitnessCheck = true // The witnesses then run although the other nodes are down, as after a pause.
+	startProcesses(witnesses...)
+	r.options.SkipWitnessCheck = false
 	r.runFor(5 * time.Second)
 	for _, target := range emptied {
 		require.False(t, target.process.host.HasCurrentConfiguration(), target.name)

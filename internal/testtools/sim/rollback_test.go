@@ -172,7 +172,9 @@ func TestRolledBackRegionStaysDownWithOneWitnessInReach(t *testing.T) {
 func TestLateExposureStopsRolledBackRegion(t *testing.T) {
 	t.Parallel()
 	r := startRollbackRun(t, 6, 2)
+	copiedWinners := maps.Clone(r.termWinners)
 	r.withdrawAndRollBack(r.us[0], r.us...)
+	r.termWinners = copiedWinners // No disk has the terms that were won after the copy, so the region may win them again before it is exposed.
 	r.changeNodeBlocks(1, r.us, r.eu)
 	startProcesses(r.us...)
 	r.runFor(3 * time.Second)
