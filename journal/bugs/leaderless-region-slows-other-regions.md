@@ -15,8 +15,12 @@
    the account has no freeze, the shard no overdue hold, and the history not its ID. The gateway paces those errors like any rejection.
 3. A peer that stays stalled no longer ends the suspensions. A queue resumes when its debit has waited for 1.5 s.
 
-**What failed.** With the first two alone, the median was still 212 ms, and rose exactly 5 s after the fault. The finder's build with only rarer reviews had 169 ms. With all three, two runs had 26 and 19 ms, against 19 and 17 before the fault.
-The machine was loaded. Failing a first attempt at once was not built: a third region's deposit in flight may fund it.
+**What failed.** With the first two alone, the median was still 212 ms, and rose exactly 5 s after the fault. The finder's build with only rarer reviews had 169 ms. Failing a first attempt at once was not built: a third region's deposit in flight may fund it.
+
+**Result.** With all three, six runs at half of the measured capacity had medians of 18, 19, 26, 36, 39 and 96 ms, against 17 to 21 before the fault. The last is above the target of three times. The machine had a load average of 60 to 100, and the
+replica nodes shared one core with two busy loops. At 8,000/s with more room, the median went from 14 to 16 ms, and the share on time from 0.98 to 0.90.
+
+**What stands in the way.** In that run the replica nodes still used about a fifth more CPU time during the outage. Of a profile's 3.25 s, 0.36 s were the [sums for the catch-up](../catch-up.md), 0.22 s the retries' calls, and 0.08 s each the watches and the reviews.
 
 **Test.** `TestRetriesOfADebitThatNeedsALeaderlessRegionAreNotQueued`. For 20 debits in 9 s:
 

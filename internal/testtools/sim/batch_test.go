@@ -10,6 +10,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -61,7 +62,7 @@ func (p *payroll) sendTransfer(shard int) {
 const payrollWarmUp = 400 * time.Millisecond
 
 // startPayroll runs the other clients for payrollWarmUp, and then sends the payroll's first transfers.
-func startPayroll(t *testing.T, seed uint64, route string, outstandingCount int, hasSecondPayer bool) *payroll {
+func startPayroll(t *testing.T, seed uint64, route string, outstandingCount int, hasSecondPayer bool, modifiers ...func(*scenario)) *payroll {
 	spec, err := workload.Load("retail")
 	require.NoError(t, err)
 	options := Options{
@@ -71,7 +72,11 @@ func startPayroll(t *testing.T, seed uint64, route string, outstandingCount int,
 	if route == "gateway" {
 		options.GatewayCount = 2
 	}
-	p := &payroll{scriptedRun: startScriptedRun(t, options, func(*scenario) {}), hasSecondPayer: hasSecondPayer}
+	p := &payroll{hasSecondPayer: hasSecondPayer, scriptedRun: startScriptedRun(t, options, func(s *scenario) {
+		for _, modifyScenario := range modifiers {
+			modifyScenario(s)
+		}
+	})}
 	home := p.regions[regionUS]
 	p.selectNode = map[string]func(shard int) *node{
 		"leader":   func(shard int) *node { return p.selectServer(regionUS, p.employerIDs[shard]) },
@@ -141,4 +146,16 @@ func TestBatchOfTransactionsDelaysOnlyItself(t *testing.T) {
 	onTimeShare, transactionsPerSecond := runPayroll(t, "gateway", 8000, true)
 	require.Greater(t, onTimeShare, 0.97)
 	require.Greater(t, transactionsPerSecond, 3000.0)
+}
+
+func TestPayrollDelaysOnlyItselfOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	measureShare := func(outstandingCount int) float64 {
+		p := startPayroll(t, 1, "leader", outstandingCount, false, func(s *scenario) { s.diskDelay = 10 * time.Millisecond })
+		onTimeShare, _ := p.measureBesideLoad(600 * time.Millisecond)
+		return onTimeShare
+	}
+	aloneShare, besideShare := measureShare(0), measureShare(8000)
+	require.Greater(t, aloneShare, 0.95)
+	knownbugs.ExpectFailure(t, "batch-delays-other-payments", func(t require.TestingT) { require.Greater(t, besideShare, aloneShare-0.03) })
 }
