@@ -42,6 +42,7 @@ The random test found each of these in the new code.
 - Surviving forwarding transfers counted as debits of the earliest money. But a restore can repair one whose earlier siblings are lost. Four seeds of 3,000.
 - The transfers were ordered by their closures, which is wrong after concurrent ones. One then borrowed from another region, and a second run planned from other shares. They now follow a depth-first order.
 - All cancellations had one rank, so the flow could cancel a certain transfer instead of one after a partition between two lost regions. Each of these two failed one seed of 500.
+- A transfer could still overtake the credit that funds it, and borrow. It now passes the credit barrier first. One seed of 3,000.
 - The test assumed that all forwarding ends within 0.5 s. The account that has kept the money of a cycle notices its end up to 1 s later, so a further closure overtook it. The replay had inferred and listed the right transfer.
 
 ## Cost

@@ -60,9 +60,12 @@ func (l *Leader) serveReplay(operation *call.Operation) {
 // proposeReplay resolves what a replay of one of this region's IDs names, and proposes it.
 func (l *Leader) proposeReplay(operation *call.Operation) {
 	var hold lookup.Hold
-	switch {
+	switch _, name := ids.Split(operation.PaymentId); {
 	case operation.Replay.Reason != pb.Reason_none:
 		l.proposeFirstAttempt(operation)
+	case ids.IsForwardingName(name):
+		// Ahead of the credit that funds it, the transfer would borrow, and so change the shares from which a further replay plans.
+		l.creditBarrier.AwaitRound(operation.Deadline, func() { l.resolvePayees(operation) })
 	case operation.Operation == wire.Operation_REFUND:
 		l.resolveOriginal(operation)
 	case operation.Operation == wire.Operation_CAPTURE && len(operation.Payees) == 0:
