@@ -18,11 +18,7 @@ func (l *Ledger) CollectEvidence(write *Write, horizon int) (err error) {
 
 // lookUpWrite makes every lookup that applyWrite or replayWrite may make for write.
 func (l *Ledger) lookUpWrite(write *Write) error {
-	region := l.options.Region
-	err := l.Index.FindCandidates(lookup.NewPaymentKey(write.AccountID, region, &write.PaymentName))
-	if postings.IsInheritedName(write.PaymentName.Text) {
-		_, err = l.Index.FindNamedPayment(write.AccountID, region, &write.PaymentName, new(postings.Record))
-	}
+	err := l.lookUpName(write.AccountID, &write.PaymentName)
 	if write.IsMatch() {
 		return err
 	}
@@ -36,7 +32,7 @@ func (l *Ledger) lookUpWrite(write *Write) error {
 	var relatedErr error
 	switch {
 	case write.Kind == postings.KindOpening && write.OpensFrozen:
-		relatedErr = l.Index.FindCandidates(lookup.NewPaymentKey(write.AccountID, region, &openingFreezeName))
+		relatedErr = l.lookUpName(write.AccountID, l.getOpeningFreezeName(write))
 	case write.Kind == postings.KindHold:
 		relatedErr = l.lookUpHold(write, []byte(write.PaymentName.String()))
 	case write.Kind.FollowsHold():
@@ -53,13 +49,22 @@ func (l *Ledger) lookUpWrite(write *Write) error {
 		}
 		for _, freeze := range freezes {
 			relatedErr = cmp.Or(relatedErr, l.Index.FindCandidates(lookup.NewPaymentKey(write.AccountID, freeze.Origin, new(postings.NewName([]byte(freeze.Name))))))
-			if l.History.GetLifecycles()[freeze.Origin].State.IsRetiring() {
-				_, err := l.findFreeze(write.AccountID, freeze, new(postings.Record))
+			if l.History.GetLifecycles()[freeze.Origin].State.IsRetiring() || write.Answer != nil && freeze.Name == openingFreezeName {
+				_, err := l.findRecordedFreeze(write.AccountID, freeze, new(postings.Record))
 				relatedErr = cmp.Or(relatedErr, err)
 			}
 		}
 	}
 	return cmp.Or(err, relatedErr)
+}
+
+// lookUpName looks for an earlier use of an ID that this region decides.
+func (l *Ledger) lookUpName(accountID []byte, name *postings.Name) error {
+	err := l.Index.FindCandidates(lookup.NewPaymentKey(accountID, l.options.Region, name))
+	if postings.IsInheritedName(name.Text) {
+		_, err = l.Index.FindNamedPayment(accountID, l.options.Region, name, new(postings.Record))
+	}
+	return err
 }
 
 func (l *Ledger) lookUpHold(write *Write, holdName []byte) error {

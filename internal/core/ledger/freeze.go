@@ -21,8 +21,7 @@ func (l *Ledger) prepareFreezeChange(write *Write, exists bool) (Result, error) 
 	var err error
 	switch write.Kind {
 	case postings.KindFreeze:
-		lifted = slices.DeleteFunc(l.Accounts.GetFreezeList(write.Account),
-			func(freeze postings.Freeze) bool { return freeze.Origin != l.options.Region })
+		lifted = l.listFreezesOfSameLimit(write)
 		if lifted = lifted[min(len(lifted), postings.MaxFreezesPerOrigin-1):]; len(lifted) > 0 && write.Derived[0] == postings.RefusesAtLimitFormat {
 			result.Refusal = pb.Reason_too_many_freezes
 		}
@@ -38,6 +37,18 @@ func (l *Ledger) prepareFreezeChange(write *Write, exists bool) (Result, error) 
 	}
 	write.Derived = postings.EncodeFreezeList(lifted)
 	return result, err
+}
+
+// listFreezesOfSameLimit returns the account's freezes that have the ID prefix of write, or below version.V7 its origin.
+func (l *Ledger) listFreezesOfSameLimit(write *Write) []postings.Freeze {
+	prefix, _ := postings.SplitStoredName(l.options.Region, write.PaymentName.Text)
+	return slices.DeleteFunc(l.Accounts.GetFreezeList(write.Account), func(freeze postings.Freeze) bool {
+		if l.version < version.V7 {
+			return freeze.Origin != l.options.Region
+		}
+		region, _ := postings.SplitStoredName(freeze.Origin, freeze.Name)
+		return region != prefix
+	})
 }
 
 // selectFreeze returns the one freeze that unfreeze lifts, or none if there is nothing left to lift, or a refusal.
@@ -71,22 +82,58 @@ func (l *Ledger) findFreeze(accountID []byte, named postings.Freeze, record *pos
 	return l.Index.FindPayment(accountID, named.Origin, []byte(named.Name), record)
 }
 
-// openingFreezeName is the payment name of the freeze that follows an opening with OpensFrozen. The value is stored.
-var openingFreezeName = postings.NewName([]byte("opening-freeze"))
+// findRecordedFreeze is findFreeze for a freeze in a recorded answer. Below version.V7, a successor gave the freeze of an opening its own
+// prefix, and the replay of that opening gives it the account's.
+func (l *Ledger) findRecordedFreeze(accountID []byte, named postings.Freeze, record *postings.Record) (bool, error) {
+	found, err := l.findFreeze(accountID, named, record)
+	if named.Name != openingFreezeName || l.version < version.V7 {
+		return found, err
+	}
+	for region := 0; region < l.History.CountRegions() && !found && err == nil; region++ {
+		found, err = l.findFreeze(accountID, postings.Freeze{Origin: region, Name: named.Name}, record)
+		found = found && record.Kind == postings.KindFreeze && !record.IsRefused() && record.Origin == record.Account.GetOwner()
+	}
+	return found, err
+}
+
+// openingFreezeName is the name in the ID of the freeze that follows an opening with OpensFrozen. The value is stored.
+const openingFreezeName = "opening-freeze"
+
+// NewOpeningFreezeName returns the stored name of the freeze with which origin opens an account whose ID has the prefix of region.
+func NewOpeningFreezeName(origin, region int) *postings.Name {
+	if region != origin {
+		return new(postings.NewName([]byte(postings.NewInheritedName(region, openingFreezeName))))
+	}
+	return new(postings.NewName([]byte(openingFreezeName)))
+}
+
+// InheritOpeningFreeze gives the freeze of the opening w the prefix of a retired region. It needs version.V7.
+func (w *Write) InheritOpeningFreeze(region int) { w.Derived = []byte{byte(region)} }
+
+// getOpeningFreezeName returns nil unless write is an opening with OpensFrozen.
+func (l *Ledger) getOpeningFreezeName(write *Write) *postings.Name {
+	switch {
+	case write.Kind != postings.KindOpening || !write.OpensFrozen:
+		return nil
+	case len(write.Derived) > 0:
+		return NewOpeningFreezeName(l.options.Region, int(write.Derived[0])%l.History.CountRegions())
+	}
+	return NewOpeningFreezeName(l.options.Region, l.options.Region)
+}
 
 // checkFrozenOpening is checkWrite for an opening with OpensFrozen. A refusal can precede an account's opening, so the
 // freeze's ID may be in use.
 func (l *Ledger) checkFrozenOpening(write *Write) (Result, error) {
-	if found, err := l.Index.FindNamedPayment(write.AccountID, l.options.Region, &openingFreezeName, new(postings.Record)); found || err != nil {
+	if found, err := l.Index.FindNamedPayment(write.AccountID, l.options.Region, l.getOpeningFreezeName(write), new(postings.Record)); found || err != nil {
 		return Result{Outcome: Conflict}, err
 	}
 	return l.checkWrite(write, 0, false), nil
 }
 
 // appendOpeningFreeze posts a freeze with the timestamp of opening, so that every cut covers both or neither.
-func (l *Ledger) appendOpeningFreeze(opening *postings.Posting) error {
+func (l *Ledger) appendOpeningFreeze(opening *postings.Posting, name *postings.Name) error {
 	return l.AppendPosting(&postings.Posting{
-		Kind: postings.KindFreeze, Timestamp: opening.Timestamp, Account: opening.Account, PaymentName: openingFreezeName, Derived: postings.EncodeFreezeList(nil),
+		Kind: postings.KindFreeze, Timestamp: opening.Timestamp, Account: opening.Account, PaymentName: *name, Derived: postings.EncodeFreezeList(nil),
 		Author: opening.Author,
 	})
 }

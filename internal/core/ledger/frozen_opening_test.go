@@ -44,3 +44,13 @@ func TestFrozenIsPartOfTheOpeningBody(t *testing.T) {
 		require.Equal(t, ledger.Conflict, c.ApplyWrites(US, opening)[0].Outcome, "%s", opening.AccountID)
 	}
 }
+
+// The record is that of a successor below version 7, and the opening is replayed in the region of the account's prefix.
+func TestReplayedUnfreezeLiftsAnOpeningFreezeOfAnotherPrefix(t *testing.T) {
+	c := NewOpenedCluster(t)
+	lost := c.LoseWrites(newFrozenOpening("us.carol", 500), NewWrite(postings.KindUnfreeze, "us.carol", "u", 0, nil))
+	lost[1].Answer.LiftedFreezes = []postings.Freeze{{Origin: EU, Name: "opening-freeze"}}
+	c.RequireReplay(pb.ReplayOutcome_applied, lost...)
+	require.False(t, c.GetAccount(US, "us.carol").Frozen)
+	c.RequireReplay(pb.ReplayOutcome_skipped, lost...)
+}

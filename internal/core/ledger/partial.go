@@ -64,15 +64,15 @@ func (l *Ledger) completeWrite(write Write, partial postings.Record) error {
 	if err = l.AppendPosting(&posting); err == nil && (posting.Kind == postings.KindDebit || remainder.IsSplitCapture()) {
 		err = l.issueCredits(&remainder)
 	} else if err == nil {
-		err = l.FinishOpening(&posting, false)
+		err = l.FinishOpening(&posting, l.getOpeningFreezeName(&write))
 	}
 	return cmp.Or(err, l.addResult(result))
 }
 
-// FinishOpening posts the records that follow opening, if it is an opening or the completion of one. hasFreeze omits the first of them.
-func (l *Ledger) FinishOpening(opening *postings.Posting, hasFreeze bool) (err error) {
-	if opening.OpensFrozen && !hasFreeze {
-		err = l.appendOpeningFreeze(opening)
+// FinishOpening posts the records that follow opening, if it is an opening or the completion of one. freezeName is nil if no freeze is to follow.
+func (l *Ledger) FinishOpening(opening *postings.Posting, freezeName *postings.Name) (err error) {
+	if freezeName != nil {
+		err = l.appendOpeningFreeze(opening, freezeName)
 	}
 	if err == nil && opening.CompletesOpening() {
 		err = l.appendOpeningRegions(opening)

@@ -408,7 +408,7 @@ func (l *Ledger) prepareReplayedFreezeChange(write *Write) (Result, error) {
 	var recorded []postings.Freeze
 	for _, lifted := range write.Answer.LiftedFreezes {
 		var freeze postings.Record
-		if found, err := l.findFreeze(write.AccountID, lifted, &freeze); !found {
+		if found, err := l.findRecordedFreeze(write.AccountID, lifted, &freeze); !found {
 			return Result{Refusal: pb.Reason_freeze_not_found}, err
 		}
 		recorded = append(recorded, freeze.GetFreeze())

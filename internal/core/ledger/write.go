@@ -133,7 +133,7 @@ func (l *Ledger) postWrite(write *Write, result Result) error {
 	case posting.IsRefused():
 		posting.Account, result.Remaining = 0, 0
 	case posting.Kind == postings.KindOpening:
-		posting.Account = l.Accounts.GetNextKey(l.options.Region)
+		posting.Account, posting.Derived = l.Accounts.GetNextKey(l.options.Region), nil
 	default:
 		posting.AccountID = nil
 	}
@@ -142,7 +142,7 @@ func (l *Ledger) postWrite(write *Write, result Result) error {
 		return err
 	}
 	if posting.Kind == postings.KindOpening && posting.OpensFrozen {
-		if err := l.appendOpeningFreeze(&posting); err != nil {
+		if err := l.appendOpeningFreeze(&posting, l.getOpeningFreezeName(write)); err != nil {
 			return err
 		}
 	}

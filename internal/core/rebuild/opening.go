@@ -3,6 +3,8 @@ package rebuild
 import (
 	"bytes"
 
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
@@ -34,10 +36,15 @@ func (r *Rebuilder) finishLastOpening() error {
 	if err := opening.Decode(bytes.Clone(r.lastOpening.payload)); err != nil || r.Ledger.Accounts.IsForeign(opening.Account) {
 		return err
 	}
+	var freezeName *postings.Name
 	if opening.OpensFrozen && !r.lastOpening.hasFreeze {
-		if _, err := r.reportRepair(RepairFreeze, postings.Name{}, string(r.Ledger.Accounts.GetAccountID(opening.Account)), 0); err != nil {
+		accountID := string(r.Ledger.Accounts.GetAccountID(opening.Account))
+		if _, err := r.reportRepair(RepairFreeze, postings.Name{}, accountID, 0); err != nil {
 			return err
 		}
+		prefix, _ := ids.Split(accountID)
+		region, _ := r.Cluster.FindRegion(prefix)
+		freezeName = ledger.NewOpeningFreezeName(opening.Account.GetOwner(), region)
 	}
-	return r.Ledger.FinishOpening(&opening, r.lastOpening.hasFreeze)
+	return r.Ledger.FinishOpening(&opening, freezeName)
 }

@@ -8,6 +8,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/legs"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
@@ -78,6 +79,9 @@ func (l *Leader) buildWrite(operation *call.Operation) *ledger.Write {
 		currency, regions := money.PackCurrency(operation.Currency), operation.Terms.GetRightsRegions()
 		shares := l.placer.SplitOpening(currency, operation.Amount, postings.NewRegionList(regions))
 		write.Kind, write.OpensFrozen = postings.KindOpening, operation.Frozen
+		if region := l.turn.GetPrefixRegion(operation.Account); operation.Frozen && region != l.turn.Region && l.turn.ClusterVersion >= version.V7 {
+			write.InheritOpeningFreeze(region)
+		}
 		l.detailBuffer = postings.AppendOpeningDetail(l.detailBuffer, currency, shares[:], regions...)
 	case wire.Operation_SET_RIGHTS_REGIONS:
 		write.Kind, l.detailBuffer = postings.KindRightsChange, append(l.detailBuffer, operation.Terms.GetRightsRegions()...)
