@@ -104,12 +104,15 @@ final class Dispatcher {
   private void admitCall(Call<?> call, int maxPendingCount) {
     ErrorDetails noDetails = ErrorDetails.getDefaultInstance();
     int size = call.request.getSerializedSize();
+    String malformedField = Methods.findMalformedText(call.request);
     if (isClosed) {
       failCall(call, call.newNoAnswerException("the client is closed"));
     } else if (pendingCalls.size() >= maxPendingCount) {
       failCall(call, new UnavailableException("the call was not sent, since maxPendingCalls is " + maxPendingCalls, noDetails));
     } else if (size > MAX_OPERATION_SIZE && Methods.isOperation(call.request)) {
       failCall(call, new InvalidRequestException("the request has " + size + " bytes, the limit is " + MAX_OPERATION_SIZE, noDetails));
+    } else if (malformedField != null) {
+      failCall(call, new InvalidRequestException(malformedField + " has half of a surrogate pair, expected well-formed text", noDetails));
     } else {
       pendingCalls.add(call);
       call.deadlineTimer = loop.schedule(() -> expireCall(call), call.getRemainingMillis(), TimeUnit.MILLISECONDS);

@@ -10,6 +10,7 @@ import example.woodhaven.escrowdb.v1.Result;
 import example.woodhaven.escrowdb.v1.ResultBatch;
 import io.grpc.MethodDescriptor;
 import io.grpc.protobuf.ProtoUtils;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -55,6 +56,32 @@ final class Methods {
   static Message unwrapResult(Result result) {
     FieldDescriptor field = Result.getDescriptor().findFieldByNumber(result.getResponseCase().getNumber());
     return field == null ? null : (Message) result.getField(field);
+  }
+
+  /** Returns the name of a field whose text has half of a surrogate pair, which the encoder would replace with "?", or null. */
+  static String findMalformedText(Message message) {
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      boolean isMessage = field.getJavaType() == FieldDescriptor.JavaType.MESSAGE;
+      if (isMessage ? !field.isRepeated() && !message.hasField(field) : field.getJavaType() != FieldDescriptor.JavaType.STRING) {
+        continue;
+      }
+      for (Object value : field.isRepeated() ? (List<?>) message.getField(field) : List.of(message.getField(field))) {
+        String nestedName = isMessage ? findMalformedText((Message) value) : null;
+        if (nestedName != null || !isMessage && hasUnpairedSurrogate((String) value)) {
+          return isMessage ? field.getName() + "." + nestedName : field.getName();
+        }
+      }
+    }
+    return null;
+  }
+
+  private static boolean hasUnpairedSurrogate(String text) {
+    for (int index = 0; index < text.length(); index += Character.charCount(text.codePointAt(index))) {
+      if (Character.getType(text.codePointAt(index)) == Character.SURROGATE) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static Message clearField(Message message, String name) {

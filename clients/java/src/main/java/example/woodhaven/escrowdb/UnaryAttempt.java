@@ -3,6 +3,7 @@ package example.woodhaven.escrowdb;
 import com.google.protobuf.Message;
 import example.woodhaven.escrowdb.v1.GetAuditRequest;
 import example.woodhaven.escrowdb.v1.PlacementHint;
+import example.woodhaven.escrowdb.v1.ReplayWritesRequest;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
@@ -36,8 +37,8 @@ final class UnaryAttempt extends ClientCall.Listener<Message> {
     this.token = token;
     this.onResponse = onResponse;
     this.onFailure = onFailure;
-    timeoutMillis =
-        Math.min(call.getRemainingMillis(), call.request instanceof GetAuditRequest ? MAX_REQUEST_TIMEOUT_MILLIS : Call.ATTEMPT_TIMEOUT_MILLIS);
+    boolean isLong = call.request instanceof GetAuditRequest || call.request instanceof ReplayWritesRequest;
+    timeoutMillis = Math.min(call.getRemainingMillis(), isLong ? MAX_REQUEST_TIMEOUT_MILLIS : Call.ATTEMPT_TIMEOUT_MILLIS);
   }
 
   /** Sends the request. Only a placement hint has a fence, which starts as "0". */

@@ -164,6 +164,16 @@ final class OutcomeTest extends ClientFixture {
   }
 
   @Test
+  void textThatTheEncoderWouldChangeIsNotSent() {
+    String text = "💳";
+    String truncated = text.substring(0, 1);
+    Map.of("reference", DEPOSIT.toBuilder().setReference(truncated), "metadata.value", DEPOSIT.toBuilder().putMetadata("key", truncated + "x"))
+        .forEach((name, request) -> assertTrue(assertFails(InvalidRequestException.class, client.deposit(request.build())).getMessage().contains(name)));
+    assertEquals(List.of(), node.listIds());
+    client.deposit(DEPOSIT.toBuilder().setReference(text).putMetadata(text, text).build()).join();
+  }
+
+  @Test
   void concurrentCallsShareMessages() {
     Stream.generate(() -> client.deposit(DEPOSIT)).limit(5000).toList().forEach(CompletableFuture::join);
     assertEquals(5000, node.listIds().stream().distinct().count());
