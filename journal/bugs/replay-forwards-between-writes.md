@@ -26,4 +26,4 @@ A transient failure also hid the alarm of another account for that second; `Test
 
 `TestReplayRepeatsTheLostForwardingTransfers` replaces the random test that compared only the sum, and drew at most four closures. It compares the balance and the held amount of every account, except downstream of another region's
 concurrent freeze or closure, where it compares the sum. It draws chains, cycles, lifted freezes, holds, transactions, summaries, a draining region, a partition between two lost regions, shards that lose different periods, a first run with a fifth of the lines missing, and a second loss during the replay.
-Its first version failed 31 of 60 seeds on the earlier code. `-restore-seeds 100` runs 3,000.
+Its first version failed 31 of 60 seeds on the earlier code. Seeds 0 to 2,999 pass, which `-restore-seeds 100` runs. Only that test covers the order of the transfers, their credit barrier, the ranks of cancellations and a second restore.
