@@ -102,6 +102,7 @@ func newClusterCommand() *cobra.Command {
 		}, applyConfiguration),
 		newAdminCommand(&cobra.Command{Use: "wait", Short: "Wait until it is safe to stop one node", Args: cobra.NoArgs},
 			func(ctx context.Context, s *adminSession, _ []string) error {
+				s.RelayMemberships(ctx)
 				return s.forEachRegion(func(region int) error { return s.reportHealthy(region, s.WaitUntilHealthy(ctx, region)) })
 			}),
 		newAdminCommand(&cobra.Command{

@@ -256,9 +256,23 @@ func (r *reloader) recordWriteFailure(cluster *config.Cluster, cause error) erro
 
 // applyCluster stores and adopts an operator's change, and records it under tokenName. It discards the history of next.
 func (r *reloader) applyCluster(ctx context.Context, next *config.Cluster, tokenName string) error {
+	return r.applyCheckedCluster(ctx, next, next, tokenName)
+}
+
+// relayCluster is applyCluster for a request with config.RelayHeader, which may have later memberships of other regions.
+func (r *reloader) relayCluster(ctx context.Context, next *config.Cluster, tokenName string) error {
+	current := r.current.Load()
+	if err := current.CheckSuccessor(next); err != nil {
+		return err
+	}
+	return r.applyCheckedCluster(ctx, next, next.ReplaceOtherMemberships(current, current.ListChangedRegions(next), r.node.Region()), tokenName)
+}
+
+// applyCheckedCluster applies next if checked passes CheckRequest.
+func (r *reloader) applyCheckedCluster(ctx context.Context, next, checked *config.Cluster, tokenName string) error {
 	claimedHistory := next.History
 	next = next.ReplaceHistory(nil)
-	needsCommit, err := r.current.Load().CheckRequest(next, r.node.Region())
+	needsCommit, err := r.current.Load().CheckRequest(checked.ReplaceHistory(nil), r.node.Region())
 	if err != nil {
 		return err
 	}

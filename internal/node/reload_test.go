@@ -314,3 +314,22 @@ func TestMergeByAnotherProcessNeedsNoNewVersion(t *testing.T) {
 	require.Nil(t, r.alarm.Load())
 	require.Len(t, r.current.Load().Tokens, 3)
 }
+
+func TestMembershipOfAnotherRegionIsAcceptedOnlyIfRelayed(t *testing.T) {
+	cluster, path := configtest.NewCluster(1, 3, 3, "us", "eu"), filepath.Join(t.TempDir(), "cluster.json")
+	require.NoError(t, cluster.Save(path))
+	r := newReloader(path, cluster, 0, slog.New(slog.DiscardHandler))
+	next := cluster.NewRegionSuccessor(1)
+	next.Regions[1].Nodes = append(next.Regions[1].Nodes, config.Node{
+		Name: "eu-4", Zone: "zone-1", PeerAddress: "127.0.0.2:1", HTTPAddress: "127.0.0.2:2", GRPCAddress: "127.0.0.2:3",
+	})
+	require.ErrorContains(t, r.applyCluster(t.Context(), next, "admin"), "expected only a node of eu")
+	require.NoError(t, r.relayCluster(t.Context(), next, "admin"))
+	stored, err := config.Load(path)
+	require.NoError(t, err)
+	require.NotNil(t, stored.GetNode(config.NewNodeID(1, 3)))
+
+	shrunk := stored.NewRegionSuccessor(1)
+	shrunk.Regions[1].Nodes = shrunk.Regions[1].Nodes[:3]
+	require.ErrorContains(t, r.relayCluster(t.Context(), shrunk, "admin"), "a removed node keeps its entry")
+}

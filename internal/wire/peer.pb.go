@@ -1127,9 +1127,12 @@ type ClockExchange struct {
 	// The last send_time from the receiver, plus the time since it arrived, or 0.
 	EchoTime uint64 `protobuf:"fixed64,2,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
 	// How far the time that the sender reports can be above wall_time.
-	Uncertainty   uint32 `protobuf:"varint,3,opt,name=uncertainty,proto3" json:"uncertainty,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Uncertainty uint32 `protobuf:"varint,3,opt,name=uncertainty,proto3" json:"uncertainty,omitempty"`
+	// Cluster version 7, within a region. The bounds of the time on which the sender itself hears a majority of the regions agree, or 0.
+	MajorityTime        uint64 `protobuf:"fixed64,190,opt,name=majority_time,json=majorityTime,proto3" json:"majority_time,omitempty"`
+	MajorityUncertainty uint32 `protobuf:"varint,191,opt,name=majority_uncertainty,json=majorityUncertainty,proto3" json:"majority_uncertainty,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClockExchange) Reset() {
@@ -1179,6 +1182,20 @@ func (x *ClockExchange) GetEchoTime() uint64 {
 func (x *ClockExchange) GetUncertainty() uint32 {
 	if x != nil {
 		return x.Uncertainty
+	}
+	return 0
+}
+
+func (x *ClockExchange) GetMajorityTime() uint64 {
+	if x != nil {
+		return x.MajorityTime
+	}
+	return 0
+}
+
+func (x *ClockExchange) GetMajorityUncertainty() uint32 {
+	if x != nil {
+		return x.MajorityUncertainty
 	}
 	return 0
 }
@@ -4715,11 +4732,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\frequests_ack\x18\x03 \x01(\bR\vrequestsAck\x12\x14\n" +
 	"\x05proxy\x18\x04 \x01(\rR\x05proxy\x12\x19\n" +
 	"\bprobe_id\x18\x05 \x01(\x04R\aprobeId\x12*\n" +
-	"\x11received_probe_id\x18\x06 \x01(\x04R\x0freceivedProbeId\"k\n" +
+	"\x11received_probe_id\x18\x06 \x01(\x04R\x0freceivedProbeId\"\xc5\x01\n" +
 	"\rClockExchange\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x06R\bsendTime\x12\x1b\n" +
 	"\techo_time\x18\x02 \x01(\x06R\bechoTime\x12 \n" +
-	"\vuncertainty\x18\x03 \x01(\rR\vuncertainty\"t\n" +
+	"\vuncertainty\x18\x03 \x01(\rR\vuncertainty\x12$\n" +
+	"\rmajority_time\x18\xbe\x01 \x01(\x06R\fmajorityTime\x122\n" +
+	"\x14majority_uncertainty\x18\xbf\x01 \x01(\rR\x13majorityUncertainty\"t\n" +
 	"\bFragment\x12\x1d\n" +
 	"\n" +
 	"field_hash\x18\x01 \x01(\x06R\tfieldHash\x12\x1d\n" +

@@ -1225,6 +1225,21 @@ func (m *ClockExchange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MajorityUncertainty != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MajorityUncertainty))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.MajorityTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MajorityTime))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.Uncertainty != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Uncertainty))
 		i--
@@ -4767,6 +4782,12 @@ func (m *ClockExchange) SizeVT() (n int) {
 	}
 	if m.Uncertainty != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Uncertainty))
+	}
+	if m.MajorityTime != 0 {
+		n += 10
+	}
+	if m.MajorityUncertainty != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MajorityUncertainty))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9039,6 +9060,35 @@ func (m *ClockExchange) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Uncertainty |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 190:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MajorityTime", wireType)
+			}
+			m.MajorityTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MajorityTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MajorityUncertainty", wireType)
+			}
+			m.MajorityUncertainty = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MajorityUncertainty |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19477,6 +19527,35 @@ func (m *ClockExchange) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Uncertainty |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 190:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MajorityTime", wireType)
+			}
+			m.MajorityTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MajorityTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MajorityUncertainty", wireType)
+			}
+			m.MajorityUncertainty = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MajorityUncertainty |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

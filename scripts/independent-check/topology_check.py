@@ -167,7 +167,6 @@ def list_certain_faults(history: TopologyHistory, action: str, end_action: str) 
 
 
 def check_routes(history: TopologyHistory) -> None:
-    """A client refreshes its routes at a gateway. Another node only names gateways to start with."""
     gateways = {call["node"] for call in history.calls if is_gateway(call["node"])}
     failures = [Interval(start + ROUTE_REMOVAL_SECONDS, end, node) for action, end_action in (("kill", "start"), ("pause", "resume"))
                 for start, end, node in list_certain_faults(history, action, end_action) if is_gateway(node)]
@@ -179,7 +178,7 @@ def check_routes(history: TopologyHistory) -> None:
         if not overlaps(call, disturbances + history.retirements, call["region"]):
             require("routes_exist", bool(routes), call)
         for start, end, node in failures:
-            if is_gateway(call["node"]) and get_region(node) == call["region"] and start < call["start"] and call["end"] < end:
+            if get_region(node) == call["region"] and start < call["start"] and call["end"] < end:
                 require("route_omits_failed_gateway", node not in routes, node, call["start"] - start + ROUTE_REMOVAL_SECONDS, call)
                 feature_counts["routes after a gateway's failure"] += 1
         feature_counts["routes with the added gateway"] += any(fault.target in routes for fault in history.list_events("add_gateway"))

@@ -127,6 +127,21 @@ func (c *Cluster) ListChangedRegions(next *Cluster) (regions []int) {
 	return regions
 }
 
+// RelayHeader is the gRPC metadata key with which a client declares that the other regions' memberships in its request are committed, since it
+// has them from those regions.
+const RelayHeader = "relays-memberships"
+
+// ReplaceOtherMemberships returns a copy of c with the memberships that source has of regions, except that of home.
+func (c *Cluster) ReplaceOtherMemberships(source *Cluster, regions []int, home int) *Cluster {
+	replaced, source := c.Clone(), source.Clone()
+	for _, region := range regions {
+		if region != home {
+			replaced.Regions[region] = source.Regions[region]
+		}
+	}
+	return replaced
+}
+
 // CheckRequest checks a change that a client sends to a node of region home, which runs c. needsCommit reports that it
 // changes the membership of home, and so takes effect only once that region's coordinator has committed it.
 func (c *Cluster) CheckRequest(next *Cluster, home int) (needsCommit bool, err error) {

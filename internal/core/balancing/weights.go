@@ -1,8 +1,9 @@
 // Package balancing divides a region's clients among its gateways, so that each leader exchanges batches with few of them, and a slow
 // machine gets few requests or none. journal/gateway-routes.md has the measurements.
 //
-// Each gateway reports its cost and its requests to the leader of the coordinator, whose Planner answers with the weights of all. From those, any
-// gateway's Advisor gives a client one gateway per shard. Every gateway serves every request, so no answer depends on any of this.
+// Each gateway reports its cost and its requests to the leader of the coordinator, whose Planner answers with the weights of all. It also sends
+// them to the other nodes. From those, any node's Advisor gives a client one gateway per shard.
+// Every gateway serves every request, so no answer depends on any of this.
 package balancing
 
 import (

@@ -92,6 +92,9 @@ func (c *Client) Flush(participants []Participant) {
 	if len(c.sendTimes) > 0 && c.turn.IsDue(c.sendTimes[0]+c.selector.getTimeout()) {
 		c.selector.recordTimeout(c.hub)
 		c.hasLoss = true
+		for _, candidate := range c.selector.widenSearch() {
+			c.sendToHub(candidate, &wire.PulseAnswer{SendTime: int64(c.turn.Now)})
+		}
 	}
 	if c.hasLoss {
 		c.repeatMessages(participants)

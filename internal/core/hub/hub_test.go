@@ -246,6 +246,30 @@ func TestLeadersAreTheLastHubs(t *testing.T) {
 	require.Less(t, r.runFor(time.Second), 20*time.Millisecond)
 }
 
+func TestSearchPassesManyDeadCandidatesInFewTimeouts(t *testing.T) {
+	for shardCount, maxTimeoutCount := range map[int]uint64{4: 2, 16: 3} {
+		r := startTestRegion(t, shardCount)
+		r.isLost = func(_, to config.NodeID) bool { return !slices.Contains(r.leaders, r.nodes[to.Index()]) }
+		require.Less(t, r.runFor(time.Second), 400*time.Millisecond)
+		for _, leader := range r.leaders {
+			require.Equal(t, maxTimeoutCount, leader.Counters["hub_timeouts"])
+		}
+		require.Less(t, r.runFor(time.Second), 20*time.Millisecond)
+		require.Len(t, r.listHubs(), 1)
+	}
+}
+
+func TestSearchEndsAtALiveCandidateThatLeadsNoShard(t *testing.T) {
+	r := startTestRegion(t, 8)
+	followers := slices.DeleteFunc(slices.Clone(r.nodes), func(node *testNode) bool { return slices.Contains(r.leaders, node) })
+	dead := append(slices.Clone(followers[:len(followers)-2]), r.getCoordinator())
+	r.isLost = func(_, to config.NodeID) bool { return slices.Contains(dead, r.nodes[to.Index()]) }
+	require.Less(t, r.runFor(500*time.Millisecond), 350*time.Millisecond)
+	r.runFor(100 * time.Millisecond)
+	require.Len(t, r.listHubs(), 1)
+	require.NotContains(t, r.leaders, r.listHubs()[0])
+}
+
 func TestSilentLeaderDelaysOnePulse(t *testing.T) {
 	r := startTestRegion(t, 4)
 	r.isLost = isolateNode(r.leaders[0])

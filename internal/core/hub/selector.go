@@ -13,6 +13,8 @@ import (
 const (
 	// maxTimeoutDoublings limits how far the timeout grows in an overload, to which the repeated messages would add.
 	maxTimeoutDoublings = 6
+	// searchFactor is the number of candidates that a search probes at once, per candidate that has stayed silent in it.
+	searchFactor = 7
 	// The penalties of a candidate. Each outweighs those before it together.
 	leaderPenalty, slowPenalty, suspectPenalty = 1, 2, 4
 )
@@ -24,6 +26,8 @@ type selector struct {
 	// suspects lists the hubs that have acknowledged nothing since they timed out, in the order in which they are probed.
 	suspects   []config.NodeID
 	probeTimer timing.Timer
+	// silentCount is the number of nodes that have become suspects since the last acknowledgement of any.
+	silentCount int
 	// doublingCount is that of the timeout. It falls by one for each timing.ReplyTimeout after timeoutTime.
 	doublingCount int
 	timeoutTime   time.Duration
@@ -41,12 +45,27 @@ func (s *selector) getTimeout() time.Duration {
 func (s *selector) recordTimeout(hub config.NodeID) {
 	s.doublingCount, s.timeoutTime = min(s.countDoublings()+1, maxTimeoutDoublings), s.turn.Now
 	if !slices.Contains(s.suspects, hub) {
-		s.suspects = append(s.suspects, hub)
+		s.suspects, s.silentCount = append(s.suspects, hub), s.silentCount+1
 	}
 	s.turn.Counters["hub_timeouts"]++
 }
 
+// widenSearch follows a timeout. From the second in a row on, it returns the next candidates that lead no shard, which the caller probes
+// together. They are suspects until they acknowledge. Their number grows with the timeouts, since probing all would add to an overload.
+func (s *selector) widenSearch() (probed []config.NodeID) {
+	for s.silentCount > 1 && len(probed) < searchFactor*s.silentCount {
+		next := s.selectHub()
+		if next == s.turn.Node || s.computePenalty(next) > 0 {
+			break
+		}
+		probed, s.suspects = append(probed, next), append(s.suspects, next)
+	}
+	s.silentCount += len(probed)
+	return probed
+}
+
 func (s *selector) observeAcknowledgement(hub config.NodeID) {
+	s.silentCount = 0
 	s.suspects = slices.DeleteFunc(s.suspects, func(suspect config.NodeID) bool { return suspect == hub })
 }
 

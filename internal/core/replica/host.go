@@ -391,6 +391,7 @@ func (h *Host) fillHeader(to config.NodeID, bulk bool, envelope *wire.Envelope) 
 	}
 	if !bulk {
 		h.WallTime.FillEnvelope(to, envelope, h.Now)
+		h.attachWeights(envelope)
 		envelope.Lateness = h.groupNode.TakeReport(to)
 	}
 	envelope.CanLead = h.header.canLead

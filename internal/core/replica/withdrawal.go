@@ -2,12 +2,18 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/balancing"
 	"woodhaven.example/escrowdb/internal/core/withdrawal"
 	"woodhaven.example/escrowdb/internal/wire"
 )
+
+// maxWeightDelay is what remains of the 3 s in which a failed gateway leaves the routes, after its timeout and the next report of another.
+const maxWeightDelay = time.Second
 
 // withdrawalState is a node's part in the weights of the gateways, and in the withdrawal of slow ones.
 type withdrawalState struct {
@@ -15,7 +21,7 @@ type withdrawalState struct {
 	gateway *withdrawal.Gateway
 	cost    balancing.CostMeter
 	rates   balancing.RateMeter
-	// weights is the last Envelope.gateway_weights.
+	// weights is the last Envelope.gateway_weights that the node has received or sent.
 	weights *wire.GatewayWeights
 	// The planners are those of plannerTerm, in which this node led the coordinator.
 	planner       *withdrawal.Planner
@@ -70,9 +76,33 @@ func (h *Host) exchangeWithdrawals(from config.NodeID, envelope *wire.Envelope) 
 	}
 	if weights := state.weightPlanner.ReceiveReport(h.Now, from, envelope.GatewayReport, h.ShardCount); weights != nil {
 		h.outbox.GetReadEnvelope(from).GatewayWeights = weights
+		h.publishWeights(weights)
 	}
 	if lease := state.planner.ReceiveReport(h.Now, from, envelope.GatewayReport); lease != nil {
 		group.ConfirmQuorum(func() { h.outbox.GetEnvelope(from, false).WithdrawalLease = lease })
+	}
+}
+
+// publishWeights runs on the coordinator's leader. The nodes that are no gateways get weights by attachWeights. In a region so large that its
+// notices are rarer than maxWeightDelay, they also get them at once if a gateway has left or joined.
+func (h *Host) publishWeights(weights *wire.GatewayWeights) {
+	previous := h.withdrawal.weights.GetGateways()
+	h.withdrawal.weights = weights
+	if h.ClusterVersion < version.V7 || h.GetNoticeInterval() <= maxWeightDelay ||
+		slices.EqualFunc(previous, weights.Gateways, func(a, b uint32) bool { return (a > 0) == (b > 0) }) {
+		return
+	}
+	for index := range h.Cluster.Regions[h.Region].Nodes {
+		if node := config.NewNodeID(h.Region, index); node != h.Node && h.Cluster.GetNode(node).CanHostReplicas() {
+			h.outbox.GetEnvelope(node, false).GatewayWeights = weights
+		}
+	}
+}
+
+// attachWeights adds the weights to the leader notices that the coordinator's leader sends to a node that is no gateway.
+func (h *Host) attachWeights(envelope *wire.Envelope) {
+	if len(envelope.LeaderNotices) > 0 && h.ClusterVersion >= version.V7 && h.isCoordinatorLeader() {
+		envelope.GatewayWeights = h.withdrawal.weights
 	}
 }
 

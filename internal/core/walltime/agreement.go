@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 )
 
@@ -57,6 +58,10 @@ type Agreement struct {
 	// agreed is the last time on which a majority of the regions agreed, and hasMajority means that it still does.
 	agreed      epoch
 	hasMajority bool
+	// ownMajority is unknown unless this node's own samples have a majority. Only that is passed on, so that no time circulates.
+	ownMajority interval
+	// sharesMajority means that the cluster has several regions, and version.V7.
+	sharesMajority bool
 	// floor is the latest time that is known not to be in the future, and lowest the earliest of any source.
 	floor, lowest epoch
 	// isFloorCurrent means that floor continues an agreed time.
@@ -98,9 +103,14 @@ func (a *Agreement) UpdateTime(cluster *config.Cluster, wallTime int64, now time
 	if createTime, isKnown := cluster.GetCreateTime(); isKnown {
 		a.lowest = min(a.lowest, epoch(createTime.UnixNano()))
 	}
-	var majority interval
-	if majority, a.hasMajority = findQuorumTime(known, lifecycles.CountMembers()/2+1); !a.hasMajority {
-		a.floor = max(a.floor, majority.low)
+	majority, hasOwnMajority := findQuorumTime(known, lifecycles.CountMembers()/2+1)
+	a.ownMajority, a.sharesMajority = interval{}, lifecycles.CountMembers() > 1 && cluster.ClusterVersion >= version.V7
+	if hasOwnMajority {
+		a.ownMajority = majority
+	} else {
+		a.floor, majority = max(a.floor, majority.low), a.findPeerMajority(now)
+	}
+	if a.hasMajority = majority.isKnown(); !a.hasMajority {
 		return true
 	}
 	// A nearby clock is more precise, since a lower bound is behind by the delay of its message.

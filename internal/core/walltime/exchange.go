@@ -14,6 +14,9 @@ const (
 	replyInterval = time.Second
 )
 
+// adoptionLifetime is how long a peer's majority counts after the message that brought it.
+const adoptionLifetime = 2 * replyInterval
+
 // peerClock is the exchange of clock readings with one peer.
 //
 // A delayed message looks like a clock that is behind. So each side echoes the other's monotonic time, advanced by how
@@ -26,6 +29,8 @@ type peerClock struct {
 	// sample is the peer's clock by the last message with a short round trip, which arrived at sampleTime.
 	sample     interval
 	sampleTime time.Duration
+	// majority is the Agreement.ownMajority of a peer of this region, by the message of sample.
+	majority interval
 }
 
 func (a *Agreement) getPeer(id config.NodeID) *peerClock {
@@ -49,6 +54,9 @@ func (a *Agreement) FillEnvelope(to config.NodeID, envelope *wire.Envelope, now 
 	}
 	peer.sendTime, envelope.WallTime = now, int64(getTimestamp(reported.low, now))
 	envelope.Clock = &wire.ClockExchange{SendTime: a.origin + uint64(now), Uncertainty: uint32(reported.high - reported.low)}
+	if majority := a.ownMajority; to.Region() == a.self.Region() && a.sharesMajority {
+		envelope.Clock.MajorityTime, envelope.Clock.MajorityUncertainty = getTimestamp(majority.low, now), uint32(majority.high-majority.low)
+	}
 	if peer.receiveTime != 0 && now-peer.receiveTime < sampleLifetime {
 		envelope.Clock.EchoTime = peer.echoOffset + uint64(now)
 	}
@@ -70,10 +78,26 @@ func (a *Agreement) ObserveEnvelope(from config.NodeID, envelope *wire.Envelope,
 		}
 		low := epoch(envelope.WallTime) - now
 		peer.sample, peer.sampleTime = interval{low, low + uncertainty + roundTrip}, now
+		peer.majority = interval{}
+		if width := time.Duration(exchange.MajorityUncertainty) + roundTrip; exchange.MajorityTime != 0 && width <= maxUncertainty {
+			majorityLow := epoch(exchange.MajorityTime) - now
+			peer.majority = interval{majorityLow, majorityLow + width}
+		}
 	}
 	return peer.sendTime == 0 || now-peer.sendTime >= replyInterval
 }
 
 func (p *peerClock) hasSample(now time.Duration) bool {
 	return p.sample.isKnown() && now-p.sampleTime < sampleLifetime
+}
+
+// findPeerMajority returns the latest majority that a node of this region has reported, which is unknown if there is none. A node that leads
+// nothing exchanges clocks only with its witnesses and those that it witnesses, which may be in too few regions.
+func (a *Agreement) findPeerMajority(now time.Duration) (latest interval) {
+	for _, peer := range a.peers {
+		if now-peer.sampleTime < adoptionLifetime && peer.majority.low > latest.low {
+			latest = peer.majority
+		}
+	}
+	return latest
 }

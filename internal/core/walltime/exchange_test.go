@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -97,4 +98,32 @@ func TestExchangeHasABoundedRate(t *testing.T) {
 	}
 	require.Equal(t, []int{60, 3}, []int{exchangeCount, replyCount})
 	require.True(t, sender.HasAgreedTime() && receiver.HasAgreedTime())
+}
+
+func TestNodeAdoptsTheMajorityOfAPeerOfItsRegion(t *testing.T) {
+	leader, follower := newFixture(), newFixture()
+	leader.Agreement, leader.cluster.ClusterVersion, follower.cluster.ClusterVersion = NewAgreement(1), version.V7, version.V7
+	sendEnvelope := func(from, to *fixture) {
+		var envelope wire.Envelope
+		from.FillEnvelope(to.self, &envelope, from.now)
+		to.ObserveEnvelope(from.self, &envelope, to.now)
+	}
+	runFor := func(duration time.Duration, leaderPeers clockErrors) (alarms []string) {
+		for range duration / updateInterval {
+			leader.runFor(updateInterval, leaderPeers)
+			follower.runFor(updateInterval, nil)
+			sendEnvelope(leader, follower)
+			sendEnvelope(follower, leader)
+			// The follower is copying a snapshot that is a minute old.
+			alarms = follower.UpdateAlarms(&follower.cluster, follower.getTrueTime()-uint64(time.Minute), follower.now)
+		}
+		return alarms
+	}
+	require.Empty(t, runFor(30*time.Second, clockErrors{remoteNode: 0}))
+	require.True(t, follower.HasAgreedTime())
+	require.Equal(t, trueEpoch, follower.agreed)
+
+	runFor(sampleLifetime+time.Second, nil)
+	require.False(t, leader.HasAgreedTime(), "the leader has adopted its own majority from the follower")
+	require.False(t, follower.HasAgreedTime())
 }

@@ -59,10 +59,14 @@ func (s *service) ApplyConfiguration(ctx context.Context, message *pb.Configurat
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "content: %v", err)
 	}
-	if s.applyCluster == nil {
+	applyCluster := s.applyCluster
+	if getCallOptions(ctx).relaysMemberships {
+		applyCluster = s.relayCluster
+	}
+	if applyCluster == nil {
 		return nil, status.Error(codes.FailedPrecondition, "this node has no configuration file")
 	}
-	if err := s.applyCluster(ctx, next, getCallOptions(ctx).tokenName); err != nil {
+	if err := applyCluster(ctx, next, getCallOptions(ctx).tokenName); err != nil {
 		return nil, convertConfigurationError(err)
 	}
 	return &pb.ApplyConfigurationResponse{}, nil

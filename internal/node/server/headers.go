@@ -55,6 +55,8 @@ type callOptions struct {
 	hintFence *uint64
 	// isVersionCheck means that a status needs only what the server knows itself.
 	isVersionCheck bool
+	// relaysMemberships means that the call has config.RelayHeader.
+	relaysMemberships bool
 	// call is nil outside the methods that a client has called.
 	call *call
 	// client is the wire.Request.client of the connection. It wraps around, so that it takes two bytes on the wire.
@@ -113,6 +115,7 @@ func (s *service) parseOptions(getValues func(name string) []string, options *ca
 	options.acceptsNotServing = slices.Contains(getValues(acceptNotServingHeader), "true")
 	options.acceptsLargeResponse = slices.Contains(getValues(acceptLargeHeader), "true")
 	options.isVersionCheck = len(getValues(version.CheckHeader)) > 0
+	options.relaysMemberships = len(getValues(config.RelayHeader)) > 0
 	return nil
 }
 

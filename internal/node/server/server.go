@@ -39,8 +39,9 @@ type Options struct {
 	TLS *tls.Config
 	// NodeTLS verifies the API listeners of other nodes, from which the web console collects reports.
 	NodeTLS *tls.Config
-	// ApplyCluster stores and adopts the next configuration, for the ApplyConfiguration route.
-	ApplyCluster func(ctx context.Context, next *config.Cluster, tokenName string) error
+	// ApplyCluster stores and adopts the next configuration, for the ApplyConfiguration route. RelayCluster replaces it for a call with
+	// config.RelayHeader.
+	ApplyCluster, RelayCluster func(ctx context.Context, next *config.Cluster, tokenName string) error
 	// OlderHistory has the changes before those of the configuration.
 	OlderHistory config.OlderHistory
 	// Pacer advises the clients of the Execute streams. Nil asks for nothing.
@@ -78,7 +79,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 	service := &service{
 		converter:    NewConverter(o.Cluster, o.Node.Region()),
 		backend:      o.Backend,
-		applyCluster: o.ApplyCluster, olderHistory: o.OlderHistory,
+		applyCluster: o.ApplyCluster, relayCluster: o.RelayCluster, olderHistory: o.OlderHistory,
 		stopping:    stopping,
 		node:        o.Node,
 		startTime:   time.Now(),

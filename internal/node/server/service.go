@@ -20,11 +20,11 @@ import (
 type service struct {
 	pb.UnimplementedLedgerServer
 	// cluster is the running configuration.
-	cluster      atomic.Pointer[config.Cluster]
-	converter    *Converter
-	backend      Backend
-	applyCluster func(ctx context.Context, next *config.Cluster, tokenName string) error
-	olderHistory config.OlderHistory
+	cluster                    atomic.Pointer[config.Cluster]
+	converter                  *Converter
+	backend                    Backend
+	applyCluster, relayCluster func(ctx context.Context, next *config.Cluster, tokenName string) error
+	olderHistory               config.OlderHistory
 	// stopping ends when Server.Stop is called.
 	stopping context.Context
 	// reloaded is closed and replaced after each change of cluster.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -82,9 +83,52 @@ func (o *Operator) applyChange(ctx context.Context, next *config.Cluster, isDura
 			return err
 		}
 	}
-	return o.waitUntil(ctx, func() (string, error) {
+	removesNode := slices.ContainsFunc(changedRegions, func(region int) bool {
+		return countRemovedNodes(&next.Regions[region]) > countRemovedNodes(&o.Cluster.Regions[region])
+	})
+	err := o.waitUntil(ctx, func() (string, error) {
 		return o.distributeSettings(ctx, next, changedRegions, isDurable, buildRequest)
 	})
+	if err == nil && removesNode {
+		o.RelayMemberships(ctx)
+	}
+	return err
+}
+
+func countRemovedNodes(region *config.Region) (count int) {
+	for _, node := range region.Nodes {
+		if node.State == config.NodeRemoved {
+			count++
+		}
+	}
+	return count
+}
+
+// RelayMemberships sends each node that answers the memberships of other regions that it lacks. A node accepts no connection from one that it does
+// not know, so it could never learn them from a region that has replaced all nodes that it knows.
+func (o *Operator) RelayMemberships(ctx context.Context) {
+	ctx = metadata.AppendToOutgoingContext(ctx, config.RelayHeader, "true")
+	var group sync.WaitGroup
+	for home := range o.Cluster.Regions {
+		names := slices.DeleteFunc(o.listNodeNames(), func(name string) bool {
+			id, _ := o.Cluster.FindNode(name)
+			return id.Region() != home || slices.Contains(o.UnconfirmedNodes, name)
+		})
+		group.Go(func() {
+			for name, answer := range o.updateConfigurations(ctx, names, func(running *config.Cluster) *config.Cluster {
+				regions := slices.DeleteFunc(running.ListChangedRegions(o.Cluster), func(region int) bool { return region == home })
+				if len(regions) == 0 {
+					return running
+				}
+				return running.MergeSettings(o.Cluster).ReplaceOtherMemberships(o.Cluster, regions, home)
+			}) {
+				if isRejection(answer.err) {
+					o.logger.Printf("Warning: %s rejects the memberships of the other regions: %v", name, answer.err)
+				}
+			}
+		})
+	}
+	group.Wait()
 }
 
 // buildMembershipRequest returns a node's configuration with the settings of next, and with its membership of region.

@@ -5,7 +5,9 @@ import (
 	"context"
 	"io"
 	"log"
+	"maps"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,9 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
@@ -164,4 +168,42 @@ func TestANodeThatLacksThePreviousMembershipRejectsNoChange(t *testing.T) {
 	next.Regions[0].Nodes = append(next.Regions[0].Nodes, config.Node{Name: "us-5", Zone: "a", State: config.NodeRemoved})
 	require.NoError(t, operator.Apply(t.Context(), next))
 	require.Equal(t, outdated.Regions[0].Version+2, committed.Load().Regions[0].Version)
+}
+
+func TestRemovalOfANodeReachesACutOffRegion(t *testing.T) {
+	const spare = 6
+	cluster := configtest.NewCluster(1, spare+1, 3, "us", "eu")
+	var mutex sync.Mutex
+	running, endpoints := []*config.Cluster{cluster, cluster}, new(client.Endpoints)
+	for region, name := range []string{"us", "eu"} {
+		var nodes []*clienttest.Node
+		for _, node := range cluster.Regions[region].Nodes {
+			nodes = append(nodes, &clienttest.Node{Name: node.Name, HandleUnary: func(ctx context.Context, request any) (any, error) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				applied, isApplied := request.(*pb.Configuration)
+				if !isApplied {
+					return &pb.Configuration{Content: string(running[region].Encode())}, nil
+				}
+				next, err := config.Parse([]byte(applied.GetContent()))
+				if err == nil && (region == 0 || len(metadata.ValueFromIncomingContext(ctx, config.RelayHeader)) > 0) {
+					running[region] = running[region].Merge(next)
+				}
+				return new(pb.ApplyConfigurationResponse), err
+			}})
+		}
+		if started := clienttest.StartNodes(t, name, nodes...); region == 0 {
+			endpoints = started
+		} else {
+			maps.Copy(endpoints.Regions, started.Regions)
+		}
+	}
+	operator, err := Connect(t.Context(), endpoints, log.New(io.Discard, "", 0))
+	require.NoError(t, err)
+	next := operator.Cluster.NewRegionSuccessor(0)
+	next.Regions[0].Nodes[spare].State = config.NodeRemoved
+	require.NoError(t, operator.Apply(t.Context(), next))
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.Equal(t, config.NodeRemoved, running[1].Regions[0].Nodes[spare].State)
 }

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -24,6 +27,39 @@ func TestBusyShardGetsMoreGateways(t *testing.T) {
 		named[gateways[1].process.pacer.Routes.GetGatewayRoutes(clientID, r.now).GetGateways()[ids.GetShard(accountID, r.cluster.ShardCount)]] = true
 	}
 	require.GreaterOrEqual(t, len(named), len(gateways)-1)
+}
+
+func TestNoNodeListsADeadGateway(t *testing.T) {
+	t.Parallel()
+	for _, zoneSize := range []int{1, 43} {
+		t.Run(fmt.Sprint(zoneSize), func(t *testing.T) {
+			r := newClockRun(t, 1, func(s *scenario) {
+				setZoneSize(s.cluster, zoneSize)
+				configtest.AddGateways(s.cluster, regionUS, 4)
+			})
+			home := r.regions[regionUS]
+			requireRoutesWithoutGateway := func() {
+				for _, server := range home.servers {
+					for clientID := range uint64(100) {
+						routes := server.process.pacer.Routes.GetGatewayRoutes(clientID, r.now).GetGateways()
+						require.NotEmpty(t, routes)
+						require.NotContains(t, routes, home.gateways[0].name, server.name)
+					}
+				}
+			}
+			r.waitUntilRecovered()
+			r.runFor(5 * time.Second)
+			home.gateways[0].killProcess()
+			r.runFor(3 * time.Second)
+			requireRoutesWithoutGateway()
+			for _, server := range home.servers[:config.ReplicaCount] {
+				server.killProcess()
+				server.startProcess()
+				r.runFor(3 * time.Second)
+				requireRoutesWithoutGateway()
+			}
+		})
+	}
 }
 
 func TestRoutesAvoidSlowAndLostGatewaysAcrossAChangeOfLeader(t *testing.T) {

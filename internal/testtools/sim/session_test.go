@@ -141,14 +141,21 @@ func TestSessionReadsMoveToAFollowerThatHasTheirToken(t *testing.T) {
 	f.entry = hubs[2]
 	setBlocked(source, hubs[0], 1)
 	f.sendTransfer(0, 1, "")
-	setBlocked(source, hubs[1], 1)
-	setBlocked(source, hubs[2], 1)
+	// Any node can be a hub, so no path from the source to the payee's leader may remain.
+	setSourceBlocked := func(count int) {
+		for _, other := range f.regions[regionUS].servers {
+			if slices.Contains(f.listReplicas(0)[1:], other) {
+				setBlocked(other, replicas[0], count)
+			} else if other != source {
+				setBlocked(source, other, count)
+			}
+		}
+	}
+	setSourceBlocked(1)
 	f.requireBalance(1, f.sendTransfer(1, 2, ""), "99")
 	f.runFor(60 * time.Millisecond)
 	setBlocked(replicas[0], replicas[1], 1)
-	for _, hub := range hubs {
-		setBlocked(source, hub, 0)
-	}
+	setSourceBlocked(0)
 	var sessionToken string
 	for account := new(pb.Account); account.GetBalance() != "100"; sessionToken = account.GetConsistencyToken() {
 		account, _ = f.readAccount(f.entry, 1, "")

@@ -193,7 +193,7 @@ func (s *simulation) runPhases() {
 		s.scenario.tuning.CutSize = smallCutSize
 	}
 	if s.hasZoneFaults() {
-		setZoneSize(s.scenario.cluster, 0, minZoneSize+s.random.IntN(maxZoneSize-minZoneSize+1))
+		setZoneSize(s.scenario.cluster, minZoneSize+s.random.IntN(maxZoneSize-minZoneSize+1))
 	}
 	hasStaticRights := s.useStaticRights()
 	s.selectClusterVersion()

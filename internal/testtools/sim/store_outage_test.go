@@ -11,10 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/longtests"
+	"woodhaven.example/escrowdb/internal/testtools/topology"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -331,4 +333,25 @@ func TestPaymentsAndConvergenceUnderFaultsWhileAStoreStaysDown(t *testing.T) {
 			require.Empty(t, s.checker.Check().Violations)
 		})
 	}
+}
+
+func TestFirstAddedRegionAnswersForArchivedIDsWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(Options{Seed: 1, AddsRegion: true})
+	s.scenario = drawScenario(s.random, s.options)
+	s.scenario.topology = topology.NewDefault()
+	useRegions(2)(&s.scenario)
+	useOneShard(&s.scenario)
+	s.startCluster()
+	s.enableArchive(32<<10, s.random)
+	s.waitUntilRecovered()
+	f := &archiveFixture{apiFixture: apiFixture{s, t}}
+	const deposit = `deposit: {account_id: "us.payee" id: "us.salary" amount: 10}`
+	f.confirmWrites(regionUS, `create_account: {id: "us.payee" currency: "USD"}`, `create_account: {id: "us.filler" currency: "USD"}`, deposit)
+	s.operator.addition.startAddition()
+	s.operator.addition.waitForState(config.RegionOpen)
+	f.archiveHistory()
+	f.failStores(storeDown, regionUS)
+	f.confirmWrites(regionUS, deposit)
+	require.Positive(t, f.sumCounter(regionUS, "archive_peer_lookups"))
 }

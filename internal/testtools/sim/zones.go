@@ -25,12 +25,12 @@ func (s *simulation) hasZoneFaults() bool {
 		(len(options.Faults) == 1 || options.Seed%zoneSeedInterval == zoneSeedInterval-1)
 }
 
-// setZoneSize gives a region of a new cluster zoneSize nodes in each of three zones, listed zone by zone.
-func setZoneSize(cluster *config.Cluster, region, zoneSize int) {
-	settings := &cluster.Regions[region]
+// setZoneSize gives the first region of a new cluster zoneSize nodes in each of three zones, listed zone by zone.
+func setZoneSize(cluster *config.Cluster, zoneSize int) {
+	settings := &cluster.Regions[0]
 	settings.Nodes = nil
 	for index := range config.ReplicaCount * zoneSize {
-		settings.Nodes = append(settings.Nodes, newNodeSettings(config.NewNodeID(region, index),
+		settings.Nodes = append(settings.Nodes, newNodeSettings(config.NewNodeID(0, index),
 			fmt.Sprintf("%s-%d", settings.Name, index+1), fmt.Sprintf("zone-%d", index/zoneSize+1), false))
 	}
 }

@@ -23,7 +23,7 @@ func startZonedRun(t *testing.T, zoneSize int) *scriptedRun {
 		regions := s.topology.Regions[:2]
 		s.topology = &topology.Topology{Regions: regions, Links: []topology.Link{{Between: regions, RoundTripMillis: 250}}}
 		s.cluster, s.tuning.SegmentSize = newCluster(regions, 1, func() int { return config.ReplicaCount }), smallSegmentSize
-		setZoneSize(s.cluster, regionUS, zoneSize)
+		setZoneSize(s.cluster, zoneSize)
 	})
 }
 
@@ -126,7 +126,7 @@ func TestNodesRestartWhileAZoneIsDown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newClockRun(t, variant.regionCount, func(s *scenario) {
 				s.cluster.ShardCount = zoneSize
-				setZoneSize(s.cluster, regionUS, zoneSize)
+				setZoneSize(s.cluster, zoneSize)
 			})
 			r.openAccounts()
 			r.setBlockedCount(regionUS, 1)

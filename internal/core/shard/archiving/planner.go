@@ -48,7 +48,8 @@ type Planner struct {
 	// uploads has each follower's last upload of the next segment. One enters the catalog once another node has read it.
 	uploads []reportedUpload
 	// reportTime is when the first of uploads was reported.
-	reportTime time.Duration
+	reportTime     time.Duration
+	hasPeerLookups bool
 }
 
 type reportedUpload struct {
@@ -60,13 +61,19 @@ type reportedUpload struct {
 
 // NewPlanner returns the Planner of a leader that has applied all entries of earlier terms.
 func NewPlanner(environment Environment, messages *outbox.Outbox, state *ledger.Ledger, proposer *proposal.Proposer, links *link.Table) *Planner {
-	peers := &Peers{turn: environment, links: links}
-	if len(environment.OtherMembers) > 0 {
-		state.Index.SetPeerFinder(peers.FindPostings)
-	}
-	return &Planner{
+	p := &Planner{
 		turn: environment, outbox: messages, ledger: state, proposer: proposer, proposed: state.History.GetArchiveProgress(),
-		peers: peers,
+		peers: &Peers{turn: environment, links: links},
+	}
+	p.enablePeerLookups()
+	return p
+}
+
+// enablePeerLookups takes effect once the cluster has a second region, which may be added during the term.
+func (p *Planner) enablePeerLookups() {
+	if !p.hasPeerLookups && len(p.turn.OtherMembers) > 0 {
+		p.hasPeerLookups = true
+		p.ledger.Index.SetPeerFinder(p.peers.FindPostings)
 	}
 }
 
@@ -78,7 +85,7 @@ func (p *Planner) GetHorizon() int { return p.proposed.Horizon }
 
 // Tick proposes what is due. replicatedOffset is the offset before which another region has all of this region's records.
 func (p *Planner) Tick(replicatedOffset uint64) {
-	if p.ledger.History.GetArchive() == nil {
+	if p.enablePeerLookups(); p.ledger.History.GetArchive() == nil {
 		return
 	}
 	if p.peers.Tick(); p.turn.Tuning.LocalHistory == 0 {
