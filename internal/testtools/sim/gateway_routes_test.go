@@ -62,26 +62,42 @@ func TestNoNodeListsADeadGateway(t *testing.T) {
 	}
 }
 
+const routedClientCount = 600
+
+// countRoutes returns the number of routes from source that name each gateway.
+func (r *scriptedRun) countRoutes(source *node) map[string]int {
+	counts := map[string]int{}
+	for clientID := range uint64(routedClientCount) {
+		routes := source.process.pacer.Routes.GetGatewayRoutes(clientID, r.now).GetGateways()
+		require.Len(r.t, routes, r.cluster.ShardCount)
+		for _, name := range routes {
+			counts[name]++
+		}
+	}
+	return counts
+}
+
+// The cost of a gateway falls from its start on, so the weights of gateways that have started at different times converge only after several time constants.
+func TestEqualGatewaysGetEqualSharesOfTheRoutes(t *testing.T) {
+	r, gateways, _ := startGatewayRegion(t)
+	r.runLoad(23 * time.Second)
+	counts, evenCount := r.countRoutes(gateways[5]), routedClientCount*r.cluster.ShardCount/len(gateways)
+	for _, gateway := range gateways {
+		require.Greater(t, counts[gateway.name], evenCount*3/4, gateway.name)
+	}
+}
+
 func TestRoutesAvoidSlowAndLostGatewaysAcrossAChangeOfLeader(t *testing.T) {
 	r, gateways, _ := startGatewayRegion(t)
-	const clientCount = 600
 	// countClients returns the number of routes that name each gateway, after the load has run for duration.
 	countClients := func(duration time.Duration) map[string]int {
 		r.runLoad(duration)
-		counts := map[string]int{}
-		for clientID := range uint64(clientCount) {
-			routes := gateways[5].process.pacer.Routes.GetGatewayRoutes(clientID, r.now).GetGateways()
-			require.Len(t, routes, r.cluster.ShardCount)
-			for _, name := range routes {
-				counts[name]++
-			}
-		}
-		return counts
+		return r.countRoutes(gateways[5])
 	}
-	evenCount := clientCount * r.cluster.ShardCount / len(gateways)
+	evenCount := routedClientCount * r.cluster.ShardCount / len(gateways)
 	counts := countClients(3 * time.Second)
 	for _, gateway := range gateways {
-		require.Greater(t, counts[gateway.name], evenCount*3/4, gateway.name)
+		require.Greater(t, counts[gateway.name], evenCount/2, gateway.name)
 	}
 
 	r.slowDown(gateways[0], 0.3, time.Minute)
