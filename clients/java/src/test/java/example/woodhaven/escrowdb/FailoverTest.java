@@ -3,10 +3,12 @@ package example.woodhaven.escrowdb;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import example.woodhaven.escrowdb.v1.Account;
 import example.woodhaven.escrowdb.v1.GatewayRoutes;
 import example.woodhaven.escrowdb.v1.ListEntriesRequest;
 import example.woodhaven.escrowdb.v1.ListEntriesResponse;
 import example.woodhaven.escrowdb.v1.NodeAddress;
+import example.woodhaven.escrowdb.v1.Result;
 import example.woodhaven.escrowdb.v1.ResultBatch;
 import example.woodhaven.escrowdb.v1.WriteResponse;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +77,30 @@ final class FailoverTest extends ClientFixture {
     first.isPaused = false;
     String id = deposit.join().getId();
     assertTrue(first.listIds().contains(id));
+  }
+
+  @Test
+  void blockedReadsLeaveRoomForWrites() throws InterruptedException {
+    EscrowClient client = openClient(new ClientOptions().setTimeout(Duration.ofSeconds(50)),
+        formatRegion("us", formatNode(first, true), formatNode(second, false)));
+    waitUntilPrimary(client, first);
+    // A tag counts the operations of its stream.
+    CompletableFuture<Long> depositTag = new CompletableFuture<>();
+    first.script = operation -> {
+      if (operation.hasDeposit()) {
+        if (FakeNode.getId(operation).equals("us.last")) {
+          depositTag.complete(operation.getTag());
+        }
+        return FakeNode.confirmOperation(operation);
+      }
+      return depositTag.isDone() ? Result.newBuilder().setAccount(Account.getDefaultInstance()) : null;
+    };
+    second.script = first.script;
+    List<CompletableFuture<Account>> reads = Stream.generate(() -> client.getAccount(READ)).limit(40_000).toList();
+    client.deposit(DEPOSIT).join(); // It can precede the reads of its own flush.
+    client.deposit(DEPOSIT.toBuilder().setId("us.last").build()).join();
+    assertTrue(depositTag.join() < 32_768, depositTag.join() + " operations precede the deposit");
+    reads.forEach(CompletableFuture::join);
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import example.woodhaven.escrowdb.v1.Account;
 import example.woodhaven.escrowdb.v1.CaptureHoldRequest;
 import example.woodhaven.escrowdb.v1.Durability;
 import example.woodhaven.escrowdb.v1.ErrorCause;
@@ -90,26 +89,6 @@ final class OutcomeTest extends ClientFixture {
         call.close((attemptCount.incrementAndGet() == 1 ? Code.UNAVAILABLE : Code.UNAUTHENTICATED).toStatus(), new Metadata());
     assertFails(UnavailableException.class, openClient(hinted).setPlacementHint(hint));
     assertFails(UnauthorizedException.class, openClient(hinted).setPlacementHint(hint));
-  }
-
-  @Test
-  void blockedReadsLeaveRoomForWrites() throws InterruptedException {
-    AtomicInteger readCount = new AtomicInteger();
-    CompletableFuture<Integer> readCountAtDeposit = new CompletableFuture<>();
-    node.script = operation -> {
-      if (operation.hasDeposit()) {
-        readCountAtDeposit.complete(readCount.get());
-        return FakeNode.confirmOperation(operation);
-      }
-      readCount.incrementAndGet();
-      return readCountAtDeposit.isDone() ? Result.newBuilder().setAccount(Account.getDefaultInstance()) : null;
-    };
-    EscrowClient reader = client.withTimeout(Duration.ofSeconds(50));
-    List<CompletableFuture<Account>> reads = Stream.generate(() -> reader.getAccount(READ)).limit(20_000).toList();
-    waitUntil(() -> readCount.get() > 0);
-    reader.deposit(DEPOSIT).join();
-    assertTrue(readCountAtDeposit.join() < reads.size(), readCountAtDeposit.join() + " reads have preceded the deposit");
-    reads.forEach(CompletableFuture::join);
   }
 
   @Test
