@@ -18,6 +18,7 @@ import (
 	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // partitionedCluster has scripted nodes whose shards are ready for any step. The nodes of a region share one configuration, and the
@@ -77,6 +78,7 @@ func (c *partitionedCluster) serveRequest(region int, name string, request any) 
 	}
 	return &pb.NodeStatus{
 		Name: name, ConfigurationVersion: cluster.Version, MembershipVersion: cluster.Version, RegionStates: states, Replicas: []*pb.ReplicaStatus{leader},
+		Version: &pb.NodeVersion{MaxVersion: version.Latest},
 	}, nil
 }
 

@@ -14,8 +14,10 @@ import (
 // RaiseClusterVersion makes the cluster version at least target. It fails unless every node runs and supports target.
 func (o *Operator) RaiseClusterVersion(ctx context.Context, target version.Number) error {
 	statuses := map[string]*pb.NodeStatus{}
-	for _, region := range o.Cluster.ListMemberRegions() {
-		maps.Copy(statuses, o.FetchStatuses(ctx, region))
+	for region := range o.Cluster.Regions {
+		if o.Cluster.HasRunningNodes(region) {
+			maps.Copy(statuses, o.FetchStatuses(ctx, region))
+		}
 	}
 	if err := checkVersionSupport(o.Cluster, statuses, target); err != nil || o.Cluster.GetClusterVersion() >= target {
 		return err

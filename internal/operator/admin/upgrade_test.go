@@ -7,6 +7,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 func TestClusterVersionRequiresEveryNode(t *testing.T) {
@@ -24,4 +25,13 @@ func TestClusterVersionRequiresEveryNode(t *testing.T) {
 	require.ErrorContains(t, checkVersionSupport(cluster, statuses, 4), "outdated nodes [us-witness]")
 	statuses["us-2"].Version.WitnessWireVersions["us-witness"] = 4
 	require.NoError(t, checkVersionSupport(cluster, statuses, 4))
+}
+
+func TestClusterVersionCountsTheNodesOfAJoiningRegion(t *testing.T) {
+	c := startPartitionedCluster(t, func(next *config.Cluster) {
+		added := newTestRegions("us", "eu", "me").Regions[2]
+		added.Lifecycle = config.Lifecycle{State: config.RegionJoining, Version: 1}
+		next.InitialRegionCount, next.Regions = 2, append(next.Regions, added)
+	})
+	require.NoError(t, c.connectOperator().RaiseClusterVersion(t.Context(), version.Latest))
 }
