@@ -77,6 +77,8 @@ type Write struct {
 	Payees []Payee
 	// OriginalAmount is, for a refund, what the original payment gave the account, or 0 if there is no such payment.
 	OriginalAmount int64
+	// ReplacedRegion is set for a match record that ends a cycle. It replaces only a record that leads to the prefix of that region.
+	ReplacedRegion uint8
 	// Answer is set for a replay.
 	Answer *Answer
 	// Reservation may be set with a Transaction.
@@ -126,6 +128,9 @@ func AppendWrite(entry []byte, write *Write) []byte {
 		entry = binary.AppendUvarint(entry, uint64(write.OriginalAmount))
 	} else if len(write.Transaction) > 0 {
 		entry = write.Reservation.appendTo(entry)
+	}
+	if write.IsMatch() {
+		entry = append(entry, write.ReplacedRegion)
 	}
 	return entry
 }
@@ -235,6 +240,9 @@ func (l *Ledger) readWrite(reader *codec.Reader, write *Write) {
 		write.OriginalAmount = int64(reader.ReadUvarint(math.MaxInt64))
 	} else if len(write.Transaction) > 0 {
 		write.Reservation = readReservation(reader)
+	}
+	if write.IsMatch() {
+		write.ReplacedRegion = reader.ReadUint8()
 	}
 }
 

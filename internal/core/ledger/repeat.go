@@ -59,7 +59,8 @@ func (l *Ledger) answerFromMatch(write *Write, first *postings.Record) (bool, er
 		return true, l.addResult(Result{Outcome: Conflict})
 	case first.MatchedRegion == ownRegion && !write.IsMatch():
 		return false, nil
-	case first.MatchedRegion != ownRegion && write.IsMatch() && write.MatchedRegion == ownRegion: // The leader has found a cycle.
+	case first.MatchedRegion != ownRegion && write.IsMatch() && write.MatchedRegion == ownRegion && write.ReplacedRegion == first.MatchedRegion:
+		// The leader has found a cycle through first. Any other record is newer than that cycle, and stays.
 		return true, l.postMatch(write, Result{Outcome: Matched, MatchedRegion: ownRegion})
 	default:
 		return true, l.addResult(Result{Outcome: Matched, MatchedRegion: first.MatchedRegion})

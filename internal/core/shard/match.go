@@ -15,8 +15,9 @@ import (
 )
 
 // A match record leads every attempt with its ID to one other prefix. That of a follow-up is committed before its write is decided, so the ID
-// that it leads to may get a match record too, and regions that know different holds may form a cycle. The records do not change, so every
-// attempt finds the same cycle. Its lowest prefix then decides the write (journal/bugs/matched-capture-retry-pays-twice.md).
+// that it leads to may get a match record too, and regions that know different holds may form a cycle. Only its lowest prefix replaces its
+// record, so every attempt finds the same cycle. That prefix then decides the write, or leads to a copy that has an outcome
+// (journal/bugs/matched-capture-retry-pays-twice.md).
 
 // proposeMatch proposes the match record that leads from the ID of operation to the prefix of region.
 func (l *Leader) proposeMatch(operation *call.Operation, region int) {
@@ -65,18 +66,24 @@ func (l *Leader) describeMatch(operation *call.Operation, record *postings.Recor
 func (l *Leader) followMatch(operation *call.Operation, region int) {
 	ownRegion, chain := l.turn.GetPrefixRegion(operation.PaymentId), operation.Terms.GetMatchChain()
 	cycleStart := bytes.LastIndexByte(chain, byte(ownRegion))
+	// If the chain has left ownRegion for another prefix than region, the record has changed since.
+	endsCycle := cycleStart >= 0 && bytes.HasPrefix(chain[cycleStart+1:], []byte{byte(region)}) && int(slices.Min(chain[cycleStart:])) == ownRegion
 	switch {
-	case region == ownRegion || cycleStart < 0 || int(slices.Min(chain[cycleStart:])) != ownRegion:
+	case operation.IsExpired(l.turn.Now):
+	case region == ownRegion || !endsCycle:
 		request := proto.CloneOf(operation.Request)
 		// A retry may lack the option, with which the first attempt may still have to be decided.
 		if request.EnsureTerms().MatchAnyRegion = true; region != ownRegion {
 			request.Terms.MatchChain = append(request.Terms.MatchChain, byte(ownRegion))
+		} else {
+			request.Terms.MatchChain = nil
 		}
 		l.serveWithPrefix(operation, request, region)
 	case l.turn.GetOwner(operation.PaymentId) != l.turn.Region:
 		l.forwarder.ForwardOperation(operation)
 	default:
 		l.turn.Counters["match_cycles"]++
+		operation.ReplacedRegion = uint8(region)
 		l.proposeMatch(operation, ownRegion)
 	}
 }

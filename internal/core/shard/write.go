@@ -139,7 +139,7 @@ func (l *Leader) proposeWrite(operation *call.Operation, refusal pb.Reason, rese
 		}
 	}
 	if operation.ProposesMatch {
-		write.Refusal, write.MatchedRegion = postings.RefusalMatched, operation.MatchedRegion
+		write.Refusal, write.MatchedRegion, write.ReplacedRegion = postings.RefusalMatched, operation.MatchedRegion, operation.ReplacedRegion
 	}
 	if err := l.ledger.CollectEvidence(write, l.archiving.GetHorizon()); err != nil {
 		// The write starts over in a later turn, since the borrower may be the caller.

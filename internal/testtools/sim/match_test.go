@@ -13,10 +13,10 @@ import (
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 )
 
-func (f apiFixture) requireMessageError(region int, text string, expected codes.Code) {
+func (f apiFixture) requireMessageUnavailable(region int, text string) {
 	f.t.Helper()
 	result := f.executeMessage(region, text)
-	require.EqualValues(f.t, expected, result.GetError().GetCode(), "%s: %v", text, result)
+	require.EqualValues(f.t, codes.Unavailable, result.GetError().GetCode(), "%s: %v", text, result)
 }
 
 func TestFollowUpThatIsRetriedInEveryRegionDuringAPartitionTakesEffectOnce(t *testing.T) {
@@ -37,8 +37,8 @@ func TestFollowUpThatIsRetriedInEveryRegionDuringAPartitionTakesEffectOnce(t *te
 	}
 	for _, step := range followUps {
 		f.requireAnswer(regionEU, step[0], step[1])
-		f.requireMessageError(regionUS, step[0], codes.Unavailable)
-		f.requireMessageError(regionSA, step[0], codes.Unavailable)
+		f.requireMessageUnavailable(regionUS, step[0])
+		f.requireMessageUnavailable(regionSA, step[0])
 	}
 	f.changeIsolationOfEU(-1)
 	for region := range f.regions {
@@ -55,7 +55,7 @@ func TestOnlyTheOwnerOfAnIDMatchesIt(t *testing.T) {
 	const request = `deposit {account_id: "sa.a" id: "us.in" amount: 7}`
 	f.changeIsolationOfEU(1)
 	f.requireAnswer(regionEU, schemeDeposit, "eu.in")
-	f.requireMessageError(regionEU, request, codes.Unavailable)
+	f.requireMessageUnavailable(regionEU, request)
 	f.requireAnswer(regionUS, request, "us.in")
 	f.changeIsolationOfEU(-1)
 	f.requireAnswer(regionEU, request, "us.in")
@@ -134,6 +134,21 @@ func TestFollowUpsThatSelectEachOthersPrefixAreDecidedOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCycleOfMatchRecordsEndsAtARefusedCopy(t *testing.T) {
+	const capture = `capture_hold {account_id: "sa.a" id: "%s.bill" hold_id: "%s.auth" amount: 10}`
+	f := startRetirementFixture(t)
+	f.requireAnswer(regionSA, fmt.Sprintf(capture, "sa", "sa"), "sa.bill hold_not_found")
+	f.runFor(time.Second)
+	texts := []string{fmt.Sprintf(capture, "us", "eu"), fmt.Sprintf(capture, "eu", "us")}
+	require.Equal(t, []string{"sa.bill", "sa.bill"}, f.executeConcurrently(texts...))
+	for region := range f.regions {
+		for _, text := range texts {
+			f.requireAnswer(region, text, "sa.bill hold_not_found")
+		}
+	}
+	require.Contains(t, []uint64{1, 2}, (&archiveFixture{apiFixture: f.apiFixture}).sumCounter(regionUS, "match_cycles"), "at most one for each request")
 }
 
 func TestHoldThatCrossesItsReversalBesideARefusedCopyIsListed(t *testing.T) {

@@ -353,7 +353,7 @@ func TestRepeatAsksTheOwnersUntilTheFilterOfVersion5IsRebuilt(t *testing.T) {
 	f.runFor(3 * time.Second)
 	f.requireAnswer(regionEU, fmt.Sprintf(deposit, "connected"), "eu.connected")
 	f.changeIsolationOfEU(1)
-	f.requireMessageError(regionEU, fmt.Sprintf(deposit, "isolated"), codes.Unavailable)
+	f.requireMessageUnavailable(regionEU, fmt.Sprintf(deposit, "isolated"))
 	f.failStores(storeHealthy, regionEU)
 	f.runFor(10 * time.Second)
 	f.requireAnswer(regionEU, fmt.Sprintf(deposit, "isolated"), "eu.isolated")

@@ -37,7 +37,8 @@ type Operation struct {
 	IsRedirected bool
 	// ProposesMatch means that the write is proposed as a match record, which leads to the prefix of MatchedRegion.
 	ProposesMatch bool
-	MatchedRegion uint8
+	// ReplacedRegion is that of ledger.Write.
+	MatchedRegion, ReplacedRegion uint8
 	// WaitedMs is that of the wire.Call.
 	WaitedMs uint32
 
