@@ -44,14 +44,14 @@ type segment struct {
 }
 
 // SetWeights takes the region's nodes, and the result of Planner.ReceiveReport or nil. Weights that name none of the gateways, or another
-// number of shards, count as equal.
+// number of shards, count as equal. Weights that are all 0 mean that no gateway runs.
 func (a *Advisor) SetWeights(nodes []config.Node, weights *wire.GatewayWeights, shardCount int) {
 	shardWeights := weights.GetShards()
 	if len(shardWeights) != shardCount {
 		shardWeights = slices.Repeat([]uint32{1}, shardCount)
 	}
 	updated := newLine(nodes, weights.GetGateways(), shardWeights)
-	if len(updated.segments) == 0 {
+	if gateways := weights.GetGateways(); len(updated.segments) == 0 && (len(gateways) == 0 || slices.Max(gateways) > 0) {
 		updated = newLine(nodes, slices.Repeat([]uint32{1}, len(nodes)), shardWeights)
 	}
 	a.mutex.Lock()

@@ -27,7 +27,7 @@ func (h *Host) updatePace() {
 		h.Load, h.Saturation = load, h.load.GetSaturation(state.Utilization)
 		state.RoundInterval = min(h.GetRoundInterval(), h.Tuning.LoadedRoundInterval)
 	}
-	if h.options.Pacer == nil {
+	if h.expireWeights(); h.options.Pacer == nil {
 		return
 	}
 	h.options.Pacer.SetNodeState(state)

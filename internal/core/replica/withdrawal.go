@@ -23,6 +23,8 @@ type withdrawalState struct {
 	rates   balancing.RateMeter
 	// weights is the last Envelope.gateway_weights that the node has received or sent.
 	weights *wire.GatewayWeights
+	// reportTime is when this node last got a GatewayReport, or did not lead the coordinator.
+	reportTime time.Duration
 	// The planners are those of plannerTerm, in which this node led the coordinator.
 	planner       *withdrawal.Planner
 	weightPlanner *balancing.Planner
@@ -70,7 +72,7 @@ func (h *Host) exchangeWithdrawals(from config.NodeID, envelope *wire.Envelope) 
 	if !h.startup.running || group == nil || !group.IsRaftLeader() {
 		return
 	}
-	if state.plannerTerm != group.GetTerm() {
+	if state.reportTime = h.Now; state.plannerTerm != group.GetTerm() {
 		state.planner, state.plannerTerm = withdrawal.NewPlanner(h.Tuning.LatenessPeriod, h.Now), group.GetTerm()
 		state.weightPlanner = balancing.NewPlanner(withdrawal.GetReportTimeout(h.Tuning.LatenessPeriod), h.Now)
 	}
@@ -80,6 +82,17 @@ func (h *Host) exchangeWithdrawals(from config.NodeID, envelope *wire.Envelope) 
 	}
 	if lease := state.planner.ReceiveReport(h.Now, from, envelope.GatewayReport); lease != nil {
 		group.ConfirmQuorum(func() { h.outbox.GetEnvelope(from, false).WithdrawalLease = lease })
+	}
+}
+
+// expireWeights publishes a weight of 0 once all gateways are silent, since no report then causes new ones.
+func (h *Host) expireWeights() {
+	state := &h.withdrawal
+	if !h.isCoordinatorLeader() || h.ClusterVersion < version.V7 {
+		state.reportTime = h.Now
+	} else if h.Now-state.reportTime >= withdrawal.GetReportTimeout(h.Tuning.LatenessPeriod) &&
+		slices.ContainsFunc(h.Cluster.Regions[h.Region].Nodes, func(node config.Node) bool { return node.Gateway }) {
+		h.publishWeights(&wire.GatewayWeights{Gateways: []uint32{0}})
 	}
 }
 

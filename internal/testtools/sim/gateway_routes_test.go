@@ -58,6 +58,14 @@ func TestNoNodeListsADeadGateway(t *testing.T) {
 				r.runFor(3 * time.Second)
 				requireRoutesWithoutGateway()
 			}
+			killProcesses(home.gateways...)
+			r.runFor(3 * time.Second)
+			for _, server := range home.servers {
+				require.Empty(t, server.process.pacer.Routes.GetGatewayRoutes(1, r.now).GetGateways(), server.name)
+			}
+			home.gateways[1].startProcess()
+			r.runFor(10 * time.Second)
+			requireRoutesWithoutGateway()
 		})
 	}
 }
