@@ -61,10 +61,9 @@ func TestShardWithoutALeaderBlocksNoOtherShard(t *testing.T) {
 	remoteBalance := r.executeOperation(regionEU, `{"get_account": {"id": %q}}`, accountIDs[0]).GetAccount().GetBalance()
 	readOutcome := r.getOutcome(regionUS, fmt.Sprintf(`{"get_account": {"id": %q}}`, accountIDs[0]))
 	debitOutcome := r.getOutcome(regionUS, fmt.Sprintf(`{"withdraw": {"account_id": %q, "id": "us.large", "amount": 20000}}`, accountIDs[0]))
-	const bugName = "k31-leaderless-shard-blocks-its-region"
-	knownbugs.ExpectFailure(t, bugName, func(t require.TestingT) { require.Equal(t, "10001", fmt.Sprint(remoteBalance)) })
-	knownbugs.ExpectFailure(t, bugName, func(t require.TestingT) { require.Equal(t, "none", readOutcome) })
-	knownbugs.ExpectFailure(t, bugName, func(t require.TestingT) { require.Equal(t, "insufficient_funds", debitOutcome) })
+	knownbugs.ExpectFailure(t, "k31-leaderless-shard-blocks-its-region", func(t require.TestingT) { require.Equal(t, "10001", fmt.Sprint(remoteBalance)) })
+	knownbugs.ExpectFailure(t, "k31-leaderless-shard-blocks-its-region", func(t require.TestingT) { require.Equal(t, "none", readOutcome) })
+	knownbugs.ExpectFailure(t, "k31-leaderless-shard-blocks-its-region", func(t require.TestingT) { require.Equal(t, "insufficient_funds", debitOutcome) })
 }
 
 func TestNewLeaderInheritsTheWatchesOfAnotherShard(t *testing.T) {
