@@ -5,5 +5,5 @@
 - **Cause.** The search for the hold failed on the archive miss of any prefix, even if it had found the region's own open hold in memory. The owners' lookup needed the archive too.
 - **Fix.** If the store fails or is slow, the search uses the hold that it has found, or asks the owners. They answer the search of a follow-up with `FindHold`.
 - **What failed.** The first version let the search ask other regions for archived postings, and repeated that until the deadline, since such a miss never counts as failing.
-- **Cost.** While the store fails, a follow-up of holds that have crossed may take the later one.
+- **Cost.** While the store failed, a follow-up of holds that had crossed could take the later one. That was [a bug](capture-takes-voided-duplicate-in-store-outage.md), whose fix replaces this search.
 - **Test.** `TestFollowUpOfAnArchivedOpenHoldNeedsNoStore`.

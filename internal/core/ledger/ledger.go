@@ -211,6 +211,11 @@ func (l *Ledger) deriveState(record *postings.Record, account accounts.Row) erro
 			l.Index.RetainHoldPosting(record, account, self)
 		}
 	}
+	if account != nil && (record.MatchAnyRegion && record.Kind == postings.KindHold || record.Kind == postings.KindRecorded) {
+		if err := l.Index.ObserveHoldCopy(record); err != nil {
+			return err
+		}
+	}
 	if account == nil || account.GetNewest() >= self {
 		return nil
 	}

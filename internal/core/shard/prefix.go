@@ -101,12 +101,12 @@ func (l *Leader) redirectFollowUp(operation *call.Operation) {
 		l.callAccountShard(search, operation.Deadline, finishSearch)
 		return
 	}
-	var original *pb.Payment
+	var view originalView
 	err := l.ledger.Index.RunWithoutPeers(func() (err error) {
-		original, err = l.findOriginal(search)
+		view, err = l.findOriginal(search)
 		return err
 	})
-	// If the store fails, any hold that was found is used, and otherwise the owners are asked, which need no store for an open one.
+	// The owners need no store for an open hold.
 	if miss := archive.FindMiss(err); miss != nil && (miss.IsFailing || miss.IsSlow) {
 		err = nil
 	} else if miss != nil {
@@ -114,36 +114,63 @@ func (l *Leader) redirectFollowUp(operation *call.Operation) {
 	}
 	switch {
 	case l.handleReadError(operation, err):
-	case original != nil:
-		finishSearch(&wire.Response{Payment: original})
+	case view.isComplete():
+		finishSearch(view.original)
 	default:
-		l.askAllOwners(operation, search, finishSearch)
+		l.askOwners(operation, search, view, finishSearch)
 	}
 }
 
 // lookUpAnyPrefix serves a GET_PAYMENT with match_any_region.
 func (l *Leader) lookUpAnyPrefix(operation *call.Operation) {
-	switch original, err := l.findOriginal(operation.Request); {
+	switch view, err := l.findOriginal(operation.Request); {
 	case l.handleReadError(operation, err):
-	case original != nil:
-		l.redirectOperation(operation, l.turn.GetPrefixRegion(original.Id))
+	case view.isComplete() || view.original != nil && !isFollowUpSearch(operation.Request):
+		l.redirectOperation(operation, l.turn.GetPrefixRegion(view.original.Payment.Id))
 	default:
-		l.askAllOwners(operation, operation.Request, func(response *wire.Response) { l.reply(operation, response) })
+		l.askOwners(operation, operation.Request, view, func(response *wire.Response) { l.reply(operation, response) })
 	}
 }
 
-// replyWithFollowedHold reports whether it has answered a lookup of askAllOwners with a hold. Unlike findOutcome, it needs no archive
-// for an open one.
+// replyWithFollowedHold reports whether it has taken over a lookup of askOwners for a hold. Unlike findOutcome, it needs no archive for an
+// open one.
+//
+// A time-ordered name needs the archive even if it is unused. If that fails, the answer is hold_closed without a payment: the ID has no open hold.
 func (l *Leader) replyWithFollowedHold(operation *call.Operation) bool {
 	if !followsHold(operation.Terms.GetFollowUp()) {
 		return false
 	}
 	var hold lookup.Hold
-	found, err := l.ledger.Index.FindHold([]byte(operation.Account), l.turn.Region, []byte(l.getStoredName(operation.PaymentId)), &hold)
-	if found = found && err == nil; found {
-		l.reply(operation, &wire.Response{Origin: uint32(hold.Origin), Timestamp: hold.Timestamp, Payment: l.reader.DescribePayment(&hold.Record)})
+	name := []byte(l.getStoredName(operation.PaymentId))
+	switch found, err := l.ledger.Index.FindHold([]byte(operation.Account), l.turn.Region, name, &hold); {
+	case found && err == nil:
+		l.reply(operation, l.describeOriginal(&hold, true))
+	case !found && archive.FindMiss(err) != nil && ids.GetTimeOrder(name) != 0 && !l.ledger.Index.HasRetentionStep():
+		l.reader.AwaitArchive(err, func(err error) {
+			if err != nil {
+				l.reply(operation, &wire.Response{Reason: pb.Reason_hold_closed, Origin: uint32(l.turn.Region)})
+			} else if !operation.IsExpired(l.turn.Now) {
+				l.serveOperation(operation)
+			}
+		})
+	default:
+		return false
 	}
-	return found
+	return true
+}
+
+// describeOriginal returns the answer to a lookup of hold.Record. It has a Hold only if isHold, and the hold's owner knows without the
+// archive that no copy precedes it.
+func (l *Leader) describeOriginal(hold *lookup.Hold, isHold bool) *wire.Response {
+	response := &wire.Response{Origin: uint32(hold.Origin), Timestamp: hold.Timestamp, Payment: l.reader.DescribePayment(&hold.Record)}
+	if isHold && l.ledger.Index.IsEarliestCopy(&hold.Record, &l.turn.Lifecycles) {
+		response.Hold = l.reader.DescribeHold(hold)
+	}
+	return response
+}
+
+func isFollowUpSearch(search *wire.Request) bool {
+	return search.Terms.FollowUp == wire.Operation_REFUND || followsHold(search.Terms.FollowUp)
 }
 
 func followsHold(operation wire.Operation) bool {
@@ -162,50 +189,93 @@ func isOriginal(payment *pb.Payment, search *wire.Request) bool {
 	}
 }
 
-// findOriginal returns the write in this region's history that search stands for, or nil. Of several with match_any_region that is the
-// earliest, so that all regions direct follow-ups to the one that the feed does not call a duplicate. A write without the option has no
-// copies, so it comes first if search has its ID, and otherwise last. With an archive.Miss, the result omits the prefixes that need the store.
-func (l *Leader) findOriginal(search *wire.Request) (original *pb.Payment, missErr error) {
-	getRank := func(payment *pb.Payment) int {
-		switch {
-		case payment.GetMatchAnyRegion():
-			return 1
-		case payment.Id == search.PaymentId:
-			return 0
-		default:
-			return 2
-		}
+// originalView is what a region knows of the writes that a search may stand for.
+type originalView struct {
+	// original is nil, or describes the first known write in the order of compareOriginals.
+	original *wire.Response
+	// unknownRegions has the prefixes under which a write may precede it.
+	unknownRegions []int
+}
+
+func (v *originalView) isComplete() bool { return v.original != nil && len(v.unknownRegions) == 0 }
+
+// addCandidate makes candidate the original of view if it precedes the present one, and reports whether search may stand for it at all.
+func (l *Leader) addCandidate(view *originalView, search *wire.Request, candidate *wire.Response) bool {
+	if !isOriginal(candidate.Payment, search) {
+		return false
 	}
+	if view.original == nil || l.compareOriginals(search, candidate.Payment, view.original.Payment) < 0 {
+		view.original = candidate
+	}
+	return true
+}
+
+// compareOriginals puts the earliest write with match_any_region first, so that all regions direct follow-ups to the one that the feed does
+// not call a duplicate.
+func (l *Leader) compareOriginals(search *wire.Request, a, b *pb.Payment) int {
+	return cmp.Or(cmp.Compare(getOriginalRank(search, a), getOriginalRank(search, b)), a.Time.AsTime().Compare(b.Time.AsTime()),
+		cmp.Compare(l.turn.GetPrefixRegion(a.Id), l.turn.GetPrefixRegion(b.Id)))
+}
+
+// getOriginalRank puts a write without match_any_region, which has no copies, first if search has its ID, and otherwise last.
+func getOriginalRank(search *wire.Request, payment *pb.Payment) int {
+	switch {
+	case payment.GetMatchAnyRegion():
+		return 1
+	case payment.Id == search.PaymentId:
+		return 0
+	default:
+		return 2
+	}
+}
+
+// hasFinalOriginal reports whether no write under an unknown prefix can precede the original.
+func (v *originalView) hasFinalOriginal(search *wire.Request) bool {
+	return v.original != nil && getOriginalRank(search, v.original.Payment) == 0
+}
+
+// findOriginal searches this region's history under every prefix. One is unknown after an archive.Miss, or if an added region lacks it yet.
+func (l *Leader) findOriginal(search *wire.Request) (view originalView, missErr error) {
+	needsHold := followsHold(search.Terms.FollowUp)
 	for region := range l.turn.Cluster.ListCommittedRegions() {
 		var hold lookup.Hold
 		var found bool
 		var err error
-		if id := l.replacePrefix(search.PaymentId, region); followsHold(search.Terms.FollowUp) {
+		if id := l.replacePrefix(search.PaymentId, region); needsHold {
 			// Unlike findPayment, this needs no archive for an open hold of this region.
 			found, err = l.ledger.Index.FindHold([]byte(search.Account), l.turn.GetOwner(id), []byte(l.getStoredName(id)), &hold)
 		} else {
 			found, err = l.findPayment(search.Account, id, &hold.Record)
 		}
-		if missErr = archive.SelectError(missErr, err); !found || err != nil || hold.IsRefused() {
-			continue
-		}
-		payment := l.reader.DescribePayment(&hold.Record)
-		if isOriginal(payment, search) &&
-			(original == nil || cmp.Or(cmp.Compare(getRank(payment), getRank(original)), payment.Time.AsTime().Compare(original.Time.AsTime())) < 0) {
-			original = payment
+		switch missErr = archive.SelectError(missErr, err); {
+		case err != nil || !found && l.ledger.History.LacksAnySeededHistory():
+			view.unknownRegions = append(view.unknownRegions, region)
+		case found && !hold.IsRefused():
+			l.addCandidate(&view, search, l.describeOriginal(&hold, needsHold))
 		}
 	}
-	return original, missErr
+	if view.hasFinalOriginal(search) {
+		view.unknownRegions = nil
+	}
+	return view, missErr
 }
 
-// askAllOwners looks up the name of search under each prefix, and calls done with the first original. Otherwise it passes a failure if
-// any owner has not answered, since a refusal of the follow-up would be final, or else a refusal or NOT_FOUND.
-func (l *Leader) askAllOwners(operation *call.Operation, search *wire.Request, done func(response *wire.Response)) {
+// askOwners completes view with lookups under its unknown prefixes, or under all if it has no original, and calls done with the original.
+// Without one, it passes a refusal or NOT_FOUND.
+//
+// The outcome of a follow-up is final, so its search needs every answer, and fails if one is missing. A client's lookup takes the first original.
+func (l *Leader) askOwners(operation *call.Operation, search *wire.Request, view originalView, done func(response *wire.Response)) {
 	l.turn.Counters["prefix_searches"]++
-	regionCount := len(l.turn.Cluster.ListCommittedRegions())
-	remainingCount := regionCount
+	regions, regionCount := view.unknownRegions, len(l.turn.Cluster.ListCommittedRegions())
+	if view.original == nil {
+		regions = nil
+		for region := range regionCount {
+			regions = append(regions, region)
+		}
+	}
+	remainingCount, mayHaveClosedHold := len(regions), false
 	var failure, other *wire.Response
-	for region := range regionCount {
+	for _, region := range regions {
 		request := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: search.Account, PaymentId: l.replacePrefix(search.PaymentId, region)}
 		if followsHold(search.Terms.FollowUp) {
 			request.Terms = &wire.Terms{FollowUp: search.Terms.FollowUp}
@@ -214,19 +284,28 @@ func (l *Leader) askAllOwners(operation *call.Operation, search *wire.Request, d
 			switch remainingCount--; {
 			case remainingCount < 0:
 				return
-			case response.Code == wire.Code_OK && isOriginal(response.Payment, search):
-				remainingCount, failure, other = 0, nil, response
-			case response.Code == wire.Code_OK && (other == nil || request.PaymentId == search.PaymentId):
-				other = response
-			case response.Code != wire.Code_OK && response.Code != wire.Code_NOT_FOUND:
+			case response.Code == wire.Code_NOT_FOUND:
+			case response.Code != wire.Code_OK:
 				failure = response
+			case response.Payment == nil:
+				mayHaveClosedHold = true
+			case l.addCandidate(&view, search, response):
+				if !isFollowUpSearch(search) || view.hasFinalOriginal(search) {
+					remainingCount, failure, mayHaveClosedHold = 0, nil, false
+				}
+			case other == nil || request.PaymentId == search.PaymentId:
+				other = response
 			}
-			if remainingCount == 0 {
-				result := cmp.Or(failure, other, wire.NewFailure(wire.Code_NOT_FOUND,
-					fmt.Sprintf("account %q has no payment %q, under any prefix", search.Account, search.PaymentId)))
-				result.CrossRegion = regionCount > 1
-				done(result)
+			if remainingCount > 0 {
+				return
 			}
+			if failure == nil && mayHaveClosedHold && view.original.GetHold() == nil {
+				failure = wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("hold %q may be in archived history, which cannot be read now", search.PaymentId))
+			}
+			result := cmp.Or(failure, view.original, other, wire.NewFailure(wire.Code_NOT_FOUND,
+				fmt.Sprintf("account %q has no payment %q, under any prefix", search.Account, search.PaymentId)))
+			result.CrossRegion = regionCount > 1
+			done(result)
 		})
 	}
 }

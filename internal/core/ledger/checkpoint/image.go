@@ -180,6 +180,9 @@ func (f *Files) appendImageHolds(block []byte) ([]byte, bool) {
 
 func (f *Files) appendImageHold(block []byte, hold postings.OpenHold, state holds.State) []byte {
 	retained := f.index.RetainedHolds.FindByOffset(hold.Offset)
+	if f.options.GetVersion() < version.V7 {
+		retained = lookup.OmitEarliestCopyMarker(retained)
+	}
 	if len(state) > 0 && f.options.GetVersion() >= version.V6 {
 		return codec.AppendBytes(codec.AppendBytes(hold.AppendTo(append(block, imageHoldStateTag)), state), retained)
 	}

@@ -29,9 +29,12 @@ type RetainedHolds struct {
 // maxRetainedHoldSize is the size at which a hold is pruned, after about 500 partial captures.
 const maxRetainedHoldSize = 64 << 10
 
+// decodeRetainedHold omits the earliest-copy marker.
 func decodeRetainedHold(encoded []byte) (items []evidenceItem) {
 	for reader := codec.NewReader(encoded); reader.HasMore(); {
-		items = append(items, readEvidenceItem(&reader))
+		if item := readEvidenceItem(&reader); !item.isEarliestCopyMarker() {
+			items = append(items, item)
+		}
 	}
 	return items
 }
@@ -83,7 +86,12 @@ func (x *Index) RetainHoldPosting(record *postings.Record, account accounts.Row,
 	}
 	retained := &x.RetainedHolds
 	if record.Kind == postings.KindHold && record.Role == 0 || record.IsRestatement() && record.GetProgress().Remaining > 0 {
-		retained.AddHold(encodeItem(NewLocalPaymentKey(account.GetIDHash(), record.Origin, &record.PaymentName)))
+		encoded := encodeItem(NewLocalPaymentKey(account.GetIDHash(), record.Origin, &record.PaymentName))
+		// Unless it is replayed, a hold is confirmed only if the history has no copy. The scan's collector has no restores, and searches instead.
+		if x.restores != nil && !x.restores.IsEnabled() && needsEarliestCopyMarker(record) {
+			encoded = appendEarliestCopyMarker(encoded)
+		}
+		retained.AddHold(encoded)
 	}
 	if !record.Kind.FollowsHold() {
 		return
@@ -142,6 +150,9 @@ func (r *RetainedHolds) pruneHold(hash uint64) {
 		} else {
 			delete(r.hashByOffset, item.Offset)
 		}
+	}
+	if hasEarliestCopyMarker(r.getContent(hash)) {
+		pruned = appendEarliestCopyMarker(pruned)
 	}
 	r.setContent(hash, pruned)
 }

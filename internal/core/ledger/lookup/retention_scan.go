@@ -112,6 +112,7 @@ func (x *Index) retainOpenHold(offset uint64) error {
 	if !found || record.Kind != postings.KindHold {
 		return err
 	}
+	first := record
 	if !collectRecord() {
 		hold := Hold{Record: record, Base: record}
 		if err := x.loadRestatement(x.accounts.GetAccountID(key), &hold); err != nil || !hold.Base.IsRestatement() {
@@ -136,7 +137,15 @@ func (x *Index) retainOpenHold(offset uint64) error {
 			return err
 		}
 	}
-	if x.RetainedHolds.AddHold(collected.RetainedHolds.FindByOffset(offset)); x.RetainedHolds.FindByOffset(offset) != nil {
+	encoded := collected.RetainedHolds.FindByOffset(offset)
+	isEarliest, err := x.searchEarlierCopies(&first)
+	if err != nil {
+		return err
+	}
+	if isEarliest && encoded != nil {
+		encoded = appendEarliestCopyMarker(encoded)
+	}
+	if x.RetainedHolds.AddHold(encoded); x.RetainedHolds.FindByOffset(offset) != nil {
 		x.RetainedHolds.scan.hasAdded = true
 	}
 	return nil
