@@ -12,6 +12,6 @@ A leader exchanges its configuration with a majority.
 
 An empty disk records its first start only once the node's file has the confirmed configuration. Otherwise a kill in the 250 ms before that write would leave a disk that looks intact, beside the installed file.
 
-**Tests.** `TestNodeOnAnEmptyVolumeIsCurrentOnlyWithItsPeersConfiguration`, `TestEmptyDiskCountsAsIntactOnlyOnceItsConfigurationIsStored` and `TestNodeWithoutStoredStateTrustsNoTokenOfItsFile`.
+**Tests.** `TestNodeOnAnEmptyVolumeIsCurrentOnlyWithItsPeersConfiguration`, `TestEmptyDiskCountsAsIntactOnlyOnceItsConfigurationIsStored` and `TestNodeWithoutStoredStateTrustsNoTokenOfItsFile`. `TestGatewayIsReplacedUnderLoad` now waits for `/readyz` before its read through a restarted gateway.
 
 **Cost.** A gateway or an empty node that starts while its region has no leader takes no change of the configuration, so `token revoke` names it and exits with 1. One whose file conflicts with the cluster's, as by an edited zone, stays at 503, with an alarm.

@@ -82,6 +82,10 @@ func TestGatewayIsReplacedUnderLoad(t *testing.T) {
 	cluster.runCommandLine(t, "cluster upgrade")
 	require.NoError(t, os.Remove(filepath.Join(cluster.directory, "us-gateway-2")), "the directory must be empty")
 	cluster.applyFault(t, "start us-gateway-2")
+	waitUntil(t, "a leader has confirmed the gateway's configuration", func() bool {
+		statusCode, _ = fetchPage(t, added.HTTP+"/readyz", "")
+		return statusCode == http.StatusOK
+	})
 	statusCode, _ = fetchPage(t, accountURL, cluster.endpoints.Token)
 	require.Equal(t, http.StatusOK, statusCode)
 	load.waitForProgress(t)
