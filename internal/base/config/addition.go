@@ -76,6 +76,11 @@ func (c *Cluster) AppendRegion(added Region, archiveURL string) (int, error) {
 	added.Version, added.Restore = c.Version, Restore{Version: c.Version, AuthoritySHA256: c.getAuthoritySHA256()}
 	if index < len(c.Regions) {
 		added.Lifecycle = c.Regions[index].Lifecycle
+		if replacedName := c.Regions[index].Name; replacedName != added.Name {
+			for _, node := range c.IterateNodes() {
+				delete(node.PeerAddressFrom, replacedName)
+			}
+		}
 	}
 	c.InitialRegionCount, c.Regions = c.GetInitialRegionCount(), append(c.Regions[:index], added)
 	c.SetRegionState(index, RegionPreparing)

@@ -100,10 +100,18 @@ func (c *Cluster) IncludeDecision(decision *Decision) (*Cluster, error) {
 	return c.MergeSettings(decided), nil
 }
 
-// checkDecisionRequest rejects a new decision in next's membership of region that was made without one of the restores of c.
+// checkDecisionRequest rejects a new decision in next's membership of region that was made without one of the restores of c, or with
+// which c would be invalid. A node could not adopt that membership after its commit, nor propose another.
 func (c *Cluster) checkDecisionRequest(next *Cluster, region int) error {
-	if decision := next.Regions[region].Decision; decision != nil && decision.Version > c.GetDecision().Version && decision.RestoreCount < c.CountRestores() {
+	decision := next.Regions[region].Decision
+	if decision == nil || decision.Version <= c.GetDecision().Version {
+		return nil
+	}
+	if decision.RestoreCount < c.CountRestores() {
 		return fmt.Errorf("a region has been restored since version %d: %w", decision.Version, ErrConcurrentChange)
+	}
+	if _, err := c.ReplaceRegion(region, next.Regions[region].Encode(), next.Version); !errors.Is(err, ErrDecisionMissing) {
+		return err
 	}
 	return nil
 }

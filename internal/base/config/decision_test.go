@@ -47,3 +47,28 @@ func TestMembershipCarriesTheEffectOfItsDecision(t *testing.T) {
 		earlier, cluster = cluster, decided
 	}
 }
+
+func TestAdditionReplacesAnAbortedRegionThatHasPeerAddresses(t *testing.T) {
+	aborted := appendRegion(t, configtest.NewCluster(2, 3, 3, "us", "eu"), "me")
+	for _, node := range aborted.IterateNodes() {
+		node.PeerAddressFrom = map[string]string{"me": "127.0.0.2:1"}
+	}
+	aborted.AbortAddition()
+	aborted = aborted.Clone()
+	next := appendRegion(t, aborted, "ap")
+	next.Regions[1].Nodes[0].PeerAddressFrom["ap"] = "127.0.0.3:1"
+	decided := aborted.NewDecisionSuccessor(next, 1)
+	adopted, err := aborted.ReplaceRegion(0, decided.Regions[0].Encode(), decided.Version)
+	require.NoError(t, err)
+	_, err = config.Parse(adopted.Encode())
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"ap": "127.0.0.3:1"}, adopted.Merge(decided).Regions[1].Nodes[0].PeerAddressFrom)
+}
+
+func TestNodeProposesNoDecisionThatItCouldNotAdopt(t *testing.T) {
+	upgraded := configtest.NewCluster(2, 3, 3, "us", "eu")
+	outdated := upgraded.Clone()
+	outdated.ClusterVersion = version.V6
+	_, err := outdated.CheckRequest(upgraded.NewDecisionSuccessor(upgraded.NewSuccessor(), 1), 0)
+	require.ErrorContains(t, err, "a region's decision")
+}

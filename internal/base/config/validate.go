@@ -161,7 +161,8 @@ func (c *Cluster) validateNode(node *Node, addressOwners map[string]*Node) error
 			node.HTTPAddress, node.GRPCAddress)
 	}
 	for region, address := range node.PeerAddressFrom {
-		if _, found := c.FindRegion(region); !found {
+		// A decision or a merge can replace an aborted region before the nodes' addresses follow.
+		if _, found := c.FindRegion(region); !found && node.isEdited() {
 			return fmt.Errorf("peer_address_from names the unknown region %q", region)
 		}
 		if err := validateAddress("peer_address_from."+region, address); err != nil {
