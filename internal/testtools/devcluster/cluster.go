@@ -64,6 +64,8 @@ type Cluster struct {
 	environment      []string
 	// peerPortCount and apiPortCount are the numbers of assigned ports.
 	peerPortCount, apiPortCount int
+	// preparedAddition is the last result of PrepareRegion, or nil.
+	preparedAddition *config.Cluster
 
 	// faultMutex serializes faults with each other and with Stop.
 	faultMutex sync.Mutex

@@ -214,3 +214,25 @@ func TestPreparationOfARegionCanBeRepeatedBeforeItIsApplied(t *testing.T) {
 	_, err = PrepareRegion(t.Context(), directory, "sa", time.Millisecond)
 	require.ErrorContains(t, err, "preparing")
 }
+
+func TestReloadOmitsAnAdditionThatHasLostItsDecision(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	startReadyCluster(t, newTestOptions(directory))
+	running, err := LoadConfiguration(directory)
+	require.NoError(t, err)
+	_, err = PrepareRegion(t.Context(), directory, "me", time.Millisecond)
+	require.NoError(t, err)
+	require.NoError(t, running.NewDecisionSuccessor(running.NewSuccessor(), 1).Save(GetNodeConfigPath(directory, "us-1")))
+	require.NoError(t, SendFault(t.Context(), directory, ActionReload))
+	reloaded, err := LoadConfiguration(directory)
+	require.NoError(t, err)
+	require.Len(t, reloaded.Regions, len(running.Regions))
+
+	next, err := PrepareRegion(t.Context(), directory, "sa", time.Millisecond)
+	require.NoError(t, err)
+	require.NoError(t, next.Save(GetNodeConfigPath(directory, "us-1")))
+	reloaded, err = LoadConfiguration(directory)
+	require.NoError(t, err)
+	require.Equal(t, "sa", reloaded.Regions[len(running.Regions)].Name)
+}

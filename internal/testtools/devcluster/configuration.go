@@ -22,7 +22,8 @@ func GetNodeConfigPath(directory, name string) string {
 	return provision.GetConfigPath(filepath.Join(directory, name+configDirectorySuffix))
 }
 
-// LoadConfiguration returns the merge of the cluster.json in directory and those of its nodes.
+// LoadConfiguration returns the merge of the cluster.json in directory and those of its nodes. It omits an addition that only the files of
+// the added region have, since its command has not applied it, and may have lost its decision.
 func LoadConfiguration(directory string) (*config.Cluster, error) {
 	merged, err := config.Load(provision.GetConfigPath(directory))
 	if err != nil {
@@ -32,6 +33,7 @@ func LoadConfiguration(directory string) (*config.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	var additions []*config.Cluster
 	for _, entry := range entries {
 		name, isConfigDirectory := strings.CutSuffix(entry.Name(), configDirectorySuffix)
 		if !isConfigDirectory || !entry.IsDir() {
@@ -46,9 +48,25 @@ func LoadConfiguration(directory string) (*config.Cluster, error) {
 		if err := merged.CheckSameCluster(stored); err != nil {
 			return nil, fmt.Errorf("%s: %w", GetNodeConfigPath(directory, name), err)
 		}
-		merged = merged.Merge(stored)
+		if id, found := stored.FindNode(name); found && stored.Regions[id.Region()].Lifecycle.State == config.RegionPreparing {
+			additions = append(additions, stored)
+		} else {
+			merged = merged.Merge(stored)
+		}
+	}
+	for _, stored := range additions {
+		if hasAddition(merged, stored) {
+			merged = merged.Merge(stored)
+		}
 	}
 	return merged, nil
+}
+
+// hasAddition reports whether cluster has the addition of the last region of prepared, in any state.
+func hasAddition(cluster, prepared *config.Cluster) bool {
+	added := &prepared.Regions[len(prepared.Regions)-1]
+	index, found := cluster.FindRegion(added.Name)
+	return found && cluster.Regions[index].Restore.Version == added.Restore.Version
 }
 
 // SaveNodeConfiguration writes the configuration file of a node that is not running, and links the credentials beside it.

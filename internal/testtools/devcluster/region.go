@@ -24,7 +24,7 @@ func PrepareRegion(ctx context.Context, directory, name string, roundTrip time.D
 	if err := SendFault(ctx, directory, actionAddRegion, name, roundTrip.String()); err != nil {
 		return nil, err
 	}
-	return LoadConfiguration(directory)
+	return config.Load(GetNodeConfigPath(directory, name+"-1"))
 }
 
 func (c *Cluster) addRegion(arguments []string) error {
@@ -37,6 +37,12 @@ func (c *Cluster) addRegion(arguments []string) error {
 		return err
 	}
 	if index, found := c.configuration.FindRegion(name); found && c.configuration.Regions[index].Lifecycle.State == config.RegionPreparing {
+		return nil // A concurrent command has applied the configuration.
+	}
+	if prepared := c.preparedAddition; prepared != nil && canStillApply(prepared, c.configuration) {
+		if preparedName := prepared.Regions[len(prepared.Regions)-1].Name; preparedName != name {
+			return fmt.Errorf("another command is preparing region %s; if it has ended, repeat it, and then finish or abort that addition", preparedName)
+		}
 		return nil // An interrupted command has prepared the region, and has not applied the configuration.
 	}
 	next, region, layout := c.configuration.NewSuccessor(), c.layout.newRegion(name), *c.layout
@@ -62,7 +68,17 @@ func (c *Cluster) addRegion(arguments []string) error {
 		return err
 	}
 	c.layout = &layout
-	return c.formatRegion(next, &next.Regions[index])
+	if err := c.formatRegion(next, &next.Regions[index]); err != nil {
+		return err
+	}
+	c.preparedAddition = next
+	return nil
+}
+
+// canStillApply reports whether running lacks the addition in prepared, and has no later decision, split or restore.
+func canStillApply(prepared, running *config.Cluster) bool {
+	return !hasAddition(running, prepared) && prepared.GetDecision().Version == running.GetDecision().Version &&
+		prepared.ShardCount == running.ShardCount && prepared.CountRestores() == running.CountRestores()
 }
 
 // connectRegion gives the nodes of region their addresses, and the other nodes of next a proxy for it.
