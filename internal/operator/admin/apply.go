@@ -206,7 +206,8 @@ func (o *Operator) distributeSettings(ctx context.Context, next *config.Cluster,
 			unmetCondition = fmt.Sprintf("%s runs membership version %d, not %d", name, answer.result.Regions[home].Version, next.Regions[home].Version)
 		}
 	}
-	if len(o.UnconfirmedNodes) == len(names) {
+	// Each request is built from the node's configuration, so the next attempt includes a change that has overtaken this one.
+	if len(o.UnconfirmedNodes) == len(names) && pb.FindErrorDetails(lastError).GetCause() != pb.ErrorCause_concurrent_change {
 		return "", lastError
 	}
 	return unmetCondition, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -52,7 +53,10 @@ func (o *Operator) ApplyDecision(ctx context.Context, next *config.Cluster) erro
 	if isRestored.Load() {
 		return fmt.Errorf("region %s has been restored since it confirmed this change, which may or may not have taken effect; check `escrowdb status`", name)
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("region %s has committed this change, so it takes effect, but not every node has confirmed it; repeat the command: %w", name, err)
+	}
+	return nil
 }
 
 // applyAbort applies the decision that planAbort returns, unless that is nil, and reports whether it did. It plans again after another decision.
@@ -72,8 +76,27 @@ func (o *Operator) applyAbort(ctx context.Context, planAbort func() *config.Clus
 	return isApplied, err
 }
 
+// applyFence applies fence, the configuration of a restore beside peerRegions. A node rejects a commit that has not seen fence only when it is
+// requested, so one may still be on its way to the coordinator. A decision without an effect takes the membership version that it needs.
+func (o *Operator) applyFence(ctx context.Context, fence *config.Cluster, peerRegions []int) error {
+	if err := o.Apply(ctx, fence); err != nil {
+		return err
+	}
+	if err := o.fetchConfigurations(ctx); err != nil {
+		return err
+	}
+	_, err := o.applyAbort(ctx, func() *config.Cluster {
+		_, isUncommitted := o.Cluster.FindUncommittedRegion()
+		if !slices.Contains(peerRegions, o.Cluster.GetDecidingRegion()) || !isUncommitted && o.Cluster.CheckNoPendingChange(-1) == nil {
+			return nil
+		}
+		return o.Cluster.NewSuccessor()
+	})
+	return err
+}
+
 // checkNoCommitSince returns an error if a split, an addition or a retirement has been committed that fence, the applied configuration of a restore,
-// lacks. The disks were built without it. A node that has fence rejects every further decision that has not seen it.
+// lacks. The disks were built without it. After applyFence, no commit that has not seen fence can follow.
 func (o *Operator) checkNoCommitSince(ctx context.Context, fence *config.Cluster) error {
 	if err := o.fetchConfigurations(ctx); err != nil {
 		return err

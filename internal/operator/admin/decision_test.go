@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // partitionedCluster has scripted nodes whose shards are ready for any step. The nodes of a region share one configuration, and the
@@ -35,6 +37,8 @@ type partitionedCluster struct {
 	interceptCommit func() error
 	// missingHistoryRegion is the index of a region whose shard lacks history, or -1.
 	missingHistoryRegion int
+	// stoppedRegions answer no request.
+	stoppedRegions []int
 }
 
 func newTestRegions(names ...string) *config.Cluster { return configtest.NewCluster(1, 6, 3, names...) }
@@ -56,6 +60,12 @@ func startPartitionedCluster(t *testing.T, prepare func(next *config.Cluster)) *
 }
 
 func (c *partitionedCluster) serveRequest(region int, name string, request any) (any, error) {
+	c.mutex.Lock()
+	isStopped := slices.Contains(c.stoppedRegions, region)
+	c.mutex.Unlock()
+	if isStopped {
+		return nil, status.Error(codes.Unavailable, "the node is stopped")
+	}
 	if request, isChange := request.(*pb.Configuration); isChange {
 		return new(pb.ApplyConfigurationResponse), c.applyRequest(region, request.Content)
 	}
@@ -367,4 +377,92 @@ func TestSuccessorTakesOverOnlyAfterAnotherRegionHasStoredThat(t *testing.T) {
 	c.setInterceptor(nil)
 	require.NoError(t, c.connectOperator().RetireRegion(newTestContext(t), 1, 0, false))
 	require.True(t, c.configurations[0].IsRetired(1) && c.configurations[1].IsRetired(1))
+}
+
+// startSealedCluster starts us, me and the sealed region eu, whose successor is us.
+func startSealedCluster(t *testing.T) *partitionedCluster {
+	return startPartitionedCluster(t, func(next *config.Cluster) {
+		*next = *newTestRegions("us", "eu", "me").NewSuccessor()
+		require.NoError(t, next.StartRetirement(1, 0))
+		next.SetRegionState(1, config.RegionSealed)
+	})
+}
+
+func TestRetirementEndsAfterAnotherCommandHasFinishedIt(t *testing.T) {
+	for name, stoppedRegions := range map[string][]int{"the successor runs": {1}, "the successor is retired too": {1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			c := startSealedCluster(t)
+			c.suspendRequest(func(next *config.Cluster) bool { return next.IsRetired(1) }, func() {
+				finished := c.mergeConfigurations().NewSuccessor()
+				if finished.FinishRetirement(1, 1); len(stoppedRegions) > 1 {
+					require.NoError(t, finished.StartRetirement(0, 2))
+					finished.FinishRetirement(0, 2)
+				}
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.configurations, c.stoppedRegions = slices.Repeat([]*config.Cluster{finished.Clone()}, 3), stoppedRegions
+			})
+			require.NoError(t, c.connectOperator().RetireRegion(newTestContext(t), 1, 0, false))
+		})
+	}
+}
+
+// The state spreads from me to the successor, and both are lost. Their restore has only the configuration of eu.
+func TestSuccessorTakesOverOnlyAfterEveryOtherRegionHasStoredThat(t *testing.T) {
+	c := startSealedCluster(t)
+	ctx, cancel := context.WithCancel(newTestContext(t))
+	c.setInterceptor(func(region int, _ *config.Cluster) error {
+		if region != 1 {
+			return nil
+		}
+		cancel()
+		return status.Error(codes.Unavailable, "the region is cut off")
+	})
+	require.ErrorIs(t, c.connectOperator().RetireRegion(ctx, 1, 0, false), context.Canceled)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	knownbugs.ExpectFailure(t, "restore-of-two-regions-forgets-retirement", func(t require.TestingT) {
+		require.False(t, c.configurations[0].Merge(c.configurations[2]).IsRetired(1), "us decides the IDs of eu, which is still sealed")
+	})
+}
+
+// A node has accepted the commit before the fence, and its proposal reaches the coordinator after the restore's last check.
+func TestProposedCommitFailsAfterARestore(t *testing.T) {
+	for name, change := range listAbortableChanges(t) {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := startPartitionedCluster(t, change.prepare), newTestContext(t)
+			restoring := c.connectOperator()
+			fence, next := restoring.Cluster.NewSuccessor(), restoring.Cluster.NewSuccessor()
+			change.commit(next)
+			proposal := restoring.Cluster.NewDecisionSuccessor(next, 1)
+			fence.AbortAddition()
+			fence.MarkRestored(1)
+			require.NoError(t, restoring.applyFence(ctx, fence, []int{0}))
+			require.NoError(t, restoring.checkNoCommitSince(ctx, fence))
+			require.GreaterOrEqual(t, c.mergeConfigurations().Regions[0].Version, proposal.Regions[0].Version, "the coordinator would commit the proposal")
+		})
+	}
+}
+
+func TestAbortSucceedsIfAnotherChangeOvertakesItsDistribution(t *testing.T) {
+	for name, change := range listAbortableChanges(t) {
+		t.Run(name, func(t *testing.T) {
+			c := startPartitionedCluster(t, change.prepare)
+			operator := c.connectOperator()
+			// Each of these requests arrives after a later version: all but the commit, until every node of us and eu has had one.
+			var requestCount int
+			c.setInterceptor(func(region int, next *config.Cluster) error {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				if requestCount++; requestCount > 1 && requestCount <= 1+len(next.Regions[0].Nodes)+len(next.Regions[1].Nodes) {
+					later := c.configurations[region].NewSuccessor()
+					later.Version = max(later.Version, next.Version+1)
+					c.configurations[region] = later
+				}
+				return nil
+			})
+			require.NoError(t, change.runAbort(newTestContext(t), operator))
+			require.True(t, change.isAborted(c.mergeConfigurations()))
+		})
+	}
 }

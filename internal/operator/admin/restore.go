@@ -163,7 +163,7 @@ func (r *Restore) runBuilder(ctx context.Context, builder backup.Builder, stopTi
 	}
 
 	r.Logger.Printf("Fencing the old disks with configuration version %d", next.Version)
-	if err := r.Peers.Apply(ctx, next); err != nil {
+	if err := r.Peers.applyFence(ctx, next, planner.PeerRegions); err != nil {
 		return nil, err
 	}
 	rebuiltBounds := planner.ListStreamBounds()

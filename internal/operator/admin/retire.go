@@ -250,7 +250,14 @@ func (o *Operator) RetireRegion(ctx context.Context, region, successor int, skip
 		return fmt.Errorf("another command has retired region %s with the successor %s", name, o.Cluster.Regions[actual].Name)
 	}
 	o.logger.Printf("[4/4] Passing the IDs of region %s to %s", name, o.Cluster.Regions[successor].Name)
-	if err := o.waitUntil(ctx, func() (string, error) { return o.findUninformedRegion(ctx, region), nil }); err != nil {
+	err := o.waitUntil(ctx, func() (string, error) {
+		condition := o.findUninformedRegion(ctx, region)
+		if condition != "" {
+			_ = o.fetchConfigurations(ctx) // That region may have been retired since. If no node answers, condition says so.
+		}
+		return condition, nil
+	})
+	if err != nil {
 		return err
 	}
 	// The region's nodes may no longer hear from their peers. One that misses this stays sealed, which differs only in its status.
@@ -274,7 +281,7 @@ func (o *Operator) applyRetiredState(ctx context.Context, next *config.Cluster, 
 					storedCount++
 				}
 			}
-			if storedCount <= config.ReplicaCount/2 {
+			if storedCount <= config.ReplicaCount/2 && !o.hasSuccessorTakenOver(ctx, region, successor) {
 				return fmt.Sprintf("no majority of the coordinator of region %s has stored that %s is retired", next.Regions[member].Name, next.Regions[region].Name), nil
 			}
 			return "", nil
@@ -284,6 +291,20 @@ func (o *Operator) applyRetiredState(ctx context.Context, next *config.Cluster, 
 		}
 	}
 	return o.ApplyDurably(ctx, next)
+}
+
+// hasSuccessorTakenOver reports whether a node of successor has region as retired, or any node has both as retired. The nodes of region may
+// then be switched off. It leaves o.Cluster unchanged, so that the session still calls them.
+func (o *Operator) hasSuccessorTakenOver(ctx context.Context, region, successor int) bool {
+	for name, answer := range callNodesWithin(ctx, o, o.listNodeNames(), maxTransferTimeout, fetchConfiguration) {
+		if answer.err != nil || o.Cluster.CheckSameCluster(answer.result) != nil || len(answer.result.Regions) <= max(region, successor) {
+			continue
+		}
+		if id, _ := o.Cluster.FindNode(name); answer.result.IsRetired(region) && (id.Region() == successor || answer.result.IsRetired(successor)) {
+			return true
+		}
+	}
+	return false
 }
 
 // retirementStepFormats describes, by the state of a region, what the command waits for. Each takes the region's name.
