@@ -111,9 +111,11 @@ const (
 	// account (the first payer), terms.reservation.id; returns reservation if a decision may still use it, and otherwise credit_offset if
 	// terms.reservation.payer_id is set.
 	Operation_CHECK_RESERVATION Operation = 93
-	// account, terms.reservation.history_mark, terms.reservation.age_ms; returns in reservation.amount an upper bound of the available balance at
-	// every instant from that mark to the call, and reservation.rights_unreachable if that omits a region. Cluster version 7.
+	// account, terms.reservation.history_mark, .recent_mark and .age_ms; returns in reservation.amount and .recent_amount upper bounds of the
+	// available balance at every instant from each mark to the call, and reservation.rights_unreachable if those omit a region. Cluster version 7.
 	Operation_BOUND_BALANCE Operation = 142
+	// account; returns reservation.history_mark. Cluster version 7.
+	Operation_GET_HISTORY_MARK Operation = 150
 	// account; returns payee with its closure, linearizably. Cluster version 6.
 	Operation_RESOLVE_SUCCESSOR Operation = 121
 )
@@ -164,6 +166,7 @@ var (
 		92:  "RELEASE_RESERVATION",
 		93:  "CHECK_RESERVATION",
 		142: "BOUND_BALANCE",
+		150: "GET_HISTORY_MARK",
 		121: "RESOLVE_SUCCESSOR",
 	}
 	Operation_value = map[string]int32{
@@ -210,6 +213,7 @@ var (
 		"RELEASE_RESERVATION": 92,
 		"CHECK_RESERVATION":   93,
 		"BOUND_BALANCE":       142,
+		"GET_HISTORY_MARK":    150,
 		"RESOLVE_SUCCESSOR":   121,
 	}
 )
@@ -1207,10 +1211,11 @@ type Reservation struct {
 	// The remaining fields need cluster version 7.
 	PayerId     string       `protobuf:"bytes,6,opt,name=payer_id,json=payerId,proto3" json:"payer_id,omitempty"`
 	HistoryMark *HistoryMark `protobuf:"bytes,7,opt,name=history_mark,json=historyMark,proto3" json:"history_mark,omitempty"`
-	// The borrowed_amounts of a refused transaction.
-	ReturnedAmounts []int64 `protobuf:"varint,8,rep,packed,name=returned_amounts,json=returnedAmounts,proto3" json:"returned_amounts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in a release whose transaction is refused, so that the shard returns the rights that it has borrowed for it.
+	IsRefused     bool         `protobuf:"varint,8,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	RecentMark    *HistoryMark `protobuf:"bytes,9,opt,name=recent_mark,json=recentMark,proto3" json:"recent_mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reservation) Reset() {
@@ -1292,9 +1297,16 @@ func (x *Reservation) GetHistoryMark() *HistoryMark {
 	return nil
 }
 
-func (x *Reservation) GetReturnedAmounts() []int64 {
+func (x *Reservation) GetIsRefused() bool {
 	if x != nil {
-		return x.ReturnedAmounts
+		return x.IsRefused
+	}
+	return false
+}
+
+func (x *Reservation) GetRecentMark() *HistoryMark {
+	if x != nil {
+		return x.RecentMark
 	}
 	return nil
 }
@@ -1362,10 +1374,10 @@ type ReservationOutcome struct {
 	Clock uint64 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Set unless the whole amount is reserved. Cluster version 7.
 	HistoryMark *HistoryMark `protobuf:"bytes,5,opt,name=history_mark,json=historyMark,proto3" json:"history_mark,omitempty"`
-	// By region, the rights that the reservation has borrowed. Cluster version 7.
-	BorrowedAmounts []int64 `protobuf:"varint,6,rep,packed,name=borrowed_amounts,json=borrowedAmounts,proto3" json:"borrowed_amounts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by BOUND_BALANCE. Cluster version 7.
+	RecentAmount  int64 `protobuf:"varint,6,opt,name=recent_amount,json=recentAmount,proto3" json:"recent_amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReservationOutcome) Reset() {
@@ -1433,11 +1445,11 @@ func (x *ReservationOutcome) GetHistoryMark() *HistoryMark {
 	return nil
 }
 
-func (x *ReservationOutcome) GetBorrowedAmounts() []int64 {
+func (x *ReservationOutcome) GetRecentAmount() int64 {
 	if x != nil {
-		return x.BorrowedAmounts
+		return x.RecentAmount
 	}
-	return nil
+	return 0
 }
 
 // StatementQuery mirrors listing.StatementQuery. The first page has only start and end, where 0 means now.
@@ -3349,7 +3361,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12%\n" +
 	"\x0ecandidate_mask\x18\x03 \x01(\rR\rcandidateMask\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xa1\x02\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xd2\x02\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -3359,18 +3371,21 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"isInEffect\x12\x15\n" +
 	"\x06age_ms\x18\x05 \x01(\rR\x05ageMs\x12\x19\n" +
 	"\bpayer_id\x18\x06 \x01(\tR\apayerId\x12=\n" +
-	"\fhistory_mark\x18\a \x01(\v2\x1a.escrowdb.wire.HistoryMarkR\vhistoryMark\x12)\n" +
-	"\x10returned_amounts\x18\b \x03(\x03R\x0freturnedAmounts\"\\\n" +
+	"\fhistory_mark\x18\a \x01(\v2\x1a.escrowdb.wire.HistoryMarkR\vhistoryMark\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\b \x01(\bR\tisRefused\x12;\n" +
+	"\vrecent_mark\x18\t \x01(\v2\x1a.escrowdb.wire.HistoryMarkR\n" +
+	"recentMark\"\\\n" +
 	"\vHistoryMark\x12#\n" +
 	"\rarrival_count\x18\x01 \x01(\x04R\farrivalCount\x12(\n" +
-	"\x10net_change_count\x18\x02 \x01(\x04R\x0enetChangeCount\"\xfe\x01\n" +
+	"\x10net_change_count\x18\x02 \x01(\x04R\x0enetChangeCount\"\xf8\x01\n" +
 	"\x12ReservationOutcome\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12-\n" +
 	"\x12rights_unreachable\x18\x02 \x01(\bR\x11rightsUnreachable\x12!\n" +
 	"\famount_limit\x18\x03 \x01(\fR\vamountLimit\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x06R\x05clock\x12=\n" +
-	"\fhistory_mark\x18\x05 \x01(\v2\x1a.escrowdb.wire.HistoryMarkR\vhistoryMark\x12)\n" +
-	"\x10borrowed_amounts\x18\x06 \x03(\x03R\x0fborrowedAmounts\"\xe8\x02\n" +
+	"\fhistory_mark\x18\x05 \x01(\v2\x1a.escrowdb.wire.HistoryMarkR\vhistoryMark\x12#\n" +
+	"\rrecent_amount\x18\x06 \x01(\x03R\frecentAmount\"\xe8\x02\n" +
 	"\x0eStatementQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +
@@ -3550,7 +3565,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x04time\x18\x83\x01 \x01(\x04R\x04time\">\n" +
 	"\fFoundPosting\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record*\xe2\x05\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record*\xf9\x05\n" +
 	"\tOperation\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\v\n" +
@@ -3600,6 +3615,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x13RELEASE_RESERVATION\x10\\\x12\x15\n" +
 	"\x11CHECK_RESERVATION\x10]\x12\x12\n" +
 	"\rBOUND_BALANCE\x10\x8e\x01\x12\x15\n" +
+	"\x10GET_HISTORY_MARK\x10\x96\x01\x12\x15\n" +
 	"\x11RESOLVE_SUCCESSOR\x10y*\x84\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
@@ -3714,54 +3730,55 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	38, // 23: escrowdb.wire.Terms.transaction:type_name -> escrowdb.v1.Transaction
 	8,  // 24: escrowdb.wire.Terms.reservation:type_name -> escrowdb.wire.Reservation
 	9,  // 25: escrowdb.wire.Reservation.history_mark:type_name -> escrowdb.wire.HistoryMark
-	9,  // 26: escrowdb.wire.ReservationOutcome.history_mark:type_name -> escrowdb.wire.HistoryMark
-	39, // 27: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	39, // 28: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	40, // 29: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	11, // 30: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	39, // 31: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
-	41, // 32: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
-	42, // 33: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
-	14, // 34: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
-	13, // 35: escrowdb.wire.AccountListing.cut_off:type_name -> escrowdb.wire.CutOff
-	16, // 36: escrowdb.wire.AccountListing.partition:type_name -> escrowdb.wire.Partition
-	17, // 37: escrowdb.wire.AccountListing.remainder:type_name -> escrowdb.wire.AccountRange
-	18, // 38: escrowdb.wire.AccountPage.next:type_name -> escrowdb.wire.AccountListing
-	1,  // 39: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	32, // 40: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	22, // 41: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	42, // 42: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	43, // 43: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	44, // 44: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	45, // 45: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	23, // 46: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	24, // 47: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	26, // 48: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	41, // 49: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	46, // 50: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	12, // 51: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	20, // 52: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	47, // 53: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	48, // 54: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	28, // 55: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	49, // 56: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	50, // 57: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	51, // 58: escrowdb.wire.Response.closed_account_page:type_name -> escrowdb.v1.ClosedAccountPage
-	15, // 59: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	19, // 60: escrowdb.wire.Response.account_page:type_name -> escrowdb.wire.AccountPage
-	10, // 61: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
-	52, // 62: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
-	53, // 63: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
-	54, // 64: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	55, // 65: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	56, // 66: escrowdb.wire.AccountState.closure:type_name -> escrowdb.v1.Closure
-	16, // 67: escrowdb.wire.Position.feed_partition:type_name -> escrowdb.wire.Partition
-	25, // 68: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	9,  // 26: escrowdb.wire.Reservation.recent_mark:type_name -> escrowdb.wire.HistoryMark
+	9,  // 27: escrowdb.wire.ReservationOutcome.history_mark:type_name -> escrowdb.wire.HistoryMark
+	39, // 28: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	39, // 29: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	40, // 30: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	11, // 31: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	39, // 32: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
+	41, // 33: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
+	42, // 34: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
+	14, // 35: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
+	13, // 36: escrowdb.wire.AccountListing.cut_off:type_name -> escrowdb.wire.CutOff
+	16, // 37: escrowdb.wire.AccountListing.partition:type_name -> escrowdb.wire.Partition
+	17, // 38: escrowdb.wire.AccountListing.remainder:type_name -> escrowdb.wire.AccountRange
+	18, // 39: escrowdb.wire.AccountPage.next:type_name -> escrowdb.wire.AccountListing
+	1,  // 40: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	32, // 41: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	22, // 42: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	42, // 43: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	43, // 44: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	44, // 45: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	45, // 46: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	23, // 47: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	24, // 48: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	26, // 49: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	41, // 50: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	46, // 51: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	12, // 52: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	20, // 53: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	47, // 54: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	48, // 55: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	28, // 56: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
+	49, // 57: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	50, // 58: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	51, // 59: escrowdb.wire.Response.closed_account_page:type_name -> escrowdb.v1.ClosedAccountPage
+	15, // 60: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	19, // 61: escrowdb.wire.Response.account_page:type_name -> escrowdb.wire.AccountPage
+	10, // 62: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
+	52, // 63: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
+	53, // 64: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
+	54, // 65: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	55, // 66: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	56, // 67: escrowdb.wire.AccountState.closure:type_name -> escrowdb.v1.Closure
+	16, // 68: escrowdb.wire.Position.feed_partition:type_name -> escrowdb.wire.Partition
+	25, // 69: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

@@ -12,6 +12,6 @@
   [transactions](../transactions.md#latency) with one client, all writes on time fell from 1.000 to 0.933, where transactions are 9% of them.
 - **Rejected**, and not built. Delaying writes during a reservation serializes a busy payer, and makes its deposits depend on another shard.
 - **Cost.** A posting with the field is 11 or 12 bytes longer, and a part that is in order and leaves no reservation has none. A page waits for one cut if such a posting is newer than the last one, and reads that part of
-  the stream twice. A reader that starts at `latest` skips a late part whose time precedes a change before its start.
+  the stream twice. A reader that started at `latest` could [skip a late part](latest-cursor-skips-late-part.md).
 - **Checker.** Every simulated feed of a cluster without a restore must have its region's writes on each account in the order of their times.
 - **Tests.** `TestFeedHasThePartsOfABusyPayerInOrder`, `TestFeedHasAWriteThatFollowsAnOpenReservation`, and the planted bugs `feed_lists_parts_at_their_arrival`, `feed_passes_pending_part` and `feed_ends_before_confirmed_write`.

@@ -6,5 +6,6 @@
   Otherwise it answers with a retryable error. The reset recipe takes its amount from the final balance at midnight, since a region cannot know of card payments on the other side of a partition.
 - **Rejected.** Failing whenever a region is unreachable would stop every overdraft in a partition.
 - **Cost.** In a partition, a payer with any rights on the other side can neither draw on its credit nor be swept, unless the transaction is `local_only`.
-- **Checks changed.** The checker counts legs with `up_to` in a refusal for unreachable rights. The simulator's restore workload needs an outcome while its region is cut off, so it repeats such a sweep with `local_only`.
+- **Checks changed.** The checker counts legs with `up_to` in a refusal for unreachable rights. At first it always did, which accepted a refused sweep, and such refusals on healthy links.
+  Now it does so only with a remainder and unhealthy links, and rejects a refused sweep (`TestCheckUnreachableRightsOfALegWithUpTo`). The simulator's restore workload needs an outcome while its region is cut off, so it repeats such a sweep with `local_only`.
 - **Tests.** `TestShortfallInAPartitionLeavesNoKnownMoney`, with the planted bug `shortfall_ignores_unreachable_share`.

@@ -5,6 +5,7 @@
 - **Fix.** From version 7, the answer to a reservation says by how much each other share has fallen for it. After a refusal, the decider sends those amounts with the release, and the shard grants them back to the
   reachable regions, as far as no waiting debit needs them. A yield, a restart and a retryable error keep the rights, since the transaction still needs them.
 - **Narrowed.** A region cannot know whether another spends the rights that it has granted. If a partition begins before their return, it must refuse. `TestPartitionKeepsTheRightsOfARefusedTransaction` shows that.
-  So the promise now covers refusals for lack of funds only. The rights also stay if the decider's leader fails before the release, or if a reservation ends without an answer.
+  So the promise now covers refusals for lack of funds only.
+- **Later** the payer's shard [took over the amounts](timed-out-transaction-keeps-rights.md), since a timeout lost them.
 - **Cost.** One grant for each payer that has borrowed for a refused transaction.
 - **Tests.** `TestRefusedTransactionReturnsItsRights`, with the planted bug `refusal_keeps_borrowed_rights`.

@@ -6,6 +6,6 @@
   so the ledger's cap has no effect, and no apply rule changes.
 - **What failed.** That alone never ends during a stream of debits: each barrier proves the balance at its start, which is gone by its end. So a lowered reservation that exceeds the live shares claims all of
   them, and the account's later debits wait for it, also those with `local_only`. The next barrier then has no drawdown.
-- **Cost.** One further barrier if the account was debited during the first, for which its other debits wait. A stream of `local_only` transactions from the account can still delay a sweep until it times out.
+- **Cost.** One further barrier if the account was debited during the first, for which its other debits wait. That [includes](local-transactions-starve-shortfall.md) `local_only` transactions.
 - **Narrowed.** The amount rests on an instant during the request, not on the transaction's `time`. Another region can always confirm a deposit after its last answer.
 - **Tests.** `TestSweepMovesNoLessThanTheLowestBalance` and `TestSweepEmptiesAnAccountDuringAStreamOfDebits`, with the planted bugs `shortfall_omits_drawdown`, `debits_overtake_a_sweep` and `local_debits_overtake_a_sweep`.

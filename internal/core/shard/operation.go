@@ -85,6 +85,8 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 		l.serveReservationCheck(operation)
 	case wire.Operation_BOUND_BALANCE:
 		l.serveShardRead(operation, l.serveBalanceBound)
+	case wire.Operation_GET_HISTORY_MARK: // The outdated mark of a deposed leader only widens a bound.
+		l.reply(operation, &wire.Response{Reservation: &wire.ReservationOutcome{HistoryMark: l.ledger.GetHistoryMark()}})
 	case wire.Operation_GET_PAYMENT:
 		l.servePaymentLookup(operation)
 	case wire.Operation_GET_ACCOUNT:

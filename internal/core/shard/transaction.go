@@ -27,7 +27,7 @@ func (l *Leader) createTransactionParts() {
 		ProposeAgain: func(operation *call.Operation) {
 			l.proposeWrite(operation, pb.Reason_none, l.getReserveAfterBlock(operation))
 		},
-		DropWrite: l.borrower.DequeueDebit,
+		DropWrite: l.borrower.DequeueDebit, HasExclusiveDebit: l.borrower.HasExclusiveDebit,
 	})
 }
 
@@ -132,7 +132,7 @@ func (l *Leader) finishTransactionStep(operation *call.Operation, result *ledger
 			Clock: result.Timestamp,
 		}
 		if l.turn.ClusterVersion >= version.V7 {
-			if outcome.BorrowedAmounts = l.borrower.ListBorrowedAmounts(operation, outcome.Amount); outcome.Amount < operation.Amount {
+			if l.borrower.ObserveReservation(operation, outcome.Amount); outcome.Amount < operation.Amount {
 				outcome.HistoryMark = l.ledger.GetHistoryMark()
 			}
 		}
@@ -183,13 +183,15 @@ func (l *Leader) serveDebitRead(operation *call.Operation, respond continuation)
 // serveOrderedFeedPage waits until the shard has every part that must precede one of its present postings in the feed.
 func (l *Leader) serveOrderedFeedPage(operation *call.Operation) {
 	var required cut.Vector
+	// A cursor at the end must not pass the postings that arrive during the wait, since a later part may precede those.
+	operation.ArrivalPosition = l.ledger.History.GetArrivalCount()
 	required[l.turn.Region] = l.ledger.Reservations.GetLatestTimestamp()
 	l.cuts.waitForCut(operation, required, 0, func() { l.serveFeedPage(operation) })
 }
 
 // serveBalanceBound requires that the shard has the account, and the credits that this region confirmed before operation arrived.
 func (l *Leader) serveBalanceBound(operation *call.Operation) {
-	terms := operation.Terms.GetReservation()
+	terms, localArrivalCount := operation.Terms.GetReservation(), l.ledger.History.GetArrivalCount()
 	ticket := l.barrier.IssueTicket().ExtendWait(l.turn.Now - time.Duration(terms.GetAgeMs())*time.Millisecond)
 	l.barrier.AwaitTicket(operation, ticket, func() {
 		outcome, regionMask := new(wire.ReservationOutcome), uint32(0)
@@ -202,7 +204,10 @@ func (l *Leader) serveBalanceBound(operation *call.Operation) {
 		}
 		key, _ := l.ledger.Accounts.FindAccount([]byte(operation.Account))
 		var err error
-		if outcome.Amount, err = l.ledger.BoundBalance(key, regionMask, terms.GetHistoryMark()); !l.handleReadError(operation, err) {
+		if outcome.Amount, err = l.ledger.BoundBalance(key, regionMask, terms.GetHistoryMark(), localArrivalCount); err == nil {
+			outcome.RecentAmount, err = l.ledger.BoundBalance(key, regionMask, terms.GetRecentMark(), localArrivalCount)
+		}
+		if !l.handleReadError(operation, err) {
 			l.reply(operation, &wire.Response{Reservation: outcome})
 		}
 	})
@@ -211,9 +216,12 @@ func (l *Leader) serveBalanceBound(operation *call.Operation) {
 // serveRelease answers at once, since the Decider does not wait.
 func (l *Leader) serveRelease(operation *call.Operation) {
 	if key, exists := l.ledger.Accounts.FindAccount([]byte(operation.Account)); exists {
-		l.participant.ProposeRelease(key, l.getRelatedName(operation), operation.Terms.GetReservation().GetId())
-		if returned := operation.Terms.GetReservation().GetReturnedAmounts(); len(returned) > 0 {
-			l.placer.ReturnRights(key, returned)
+		terms := operation.Terms.GetReservation()
+		if terms.GetId() != 0 {
+			l.participant.ProposeRelease(key, l.getRelatedName(operation), terms.GetId())
+		}
+		if terms.GetIsRefused() {
+			l.placer.ReturnRights(operation.Account, operation.Terms.GetRelatedId(), terms.GetId())
 		}
 	}
 	l.reply(operation, new(wire.Response))

@@ -215,17 +215,17 @@ func (p *checkPass) finishQuery(item query, start queryStart, getSubject func() 
 // classifyRefusal takes two lower bounds on the available funds. intervalMinimum defines ClassFalseRefusal for
 // rights_unavailable, and minimum is the tightest.
 func (p *checkPass) classifyRefusal(index WriteIndex, intervalMinimum, minimum int64) {
-	switch write := p.getWrite(index); {
+	switch write, amount := p.getWrite(index), p.getRefusedAmount(index); {
 	case write.outcome == Confirmed:
 		p.classifyShortfall(index, intervalMinimum, minimum)
 		return
-	case minimum < write.amount:
+	case minimum < amount:
 		return
 	case p.timeline.scope == scopeShare:
 		p.found.addViolation(RuleLocalRefusal, "%s: the region's share was at least %d", p.describeWrite(index), minimum)
 	case write.outcome == InsufficientFunds:
 		p.found.addViolation(RuleFalseRefusal, "%s: the balance was at least %d", p.describeWrite(index), minimum)
-	case intervalMinimum < write.amount:
+	case intervalMinimum < amount:
 		return
 	case write.flags&flagLocalOnly == 0 && p.isHealthy(write.sentAt, write.answeredAt):
 		p.found.addViolation(RuleLiveness, "%s: links were healthy and the balance was at least %d", p.describeWrite(index), minimum)

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -159,17 +160,15 @@ func (c *Checker) applyLegs(first WriteIndex, outcome Outcome, answer *pb.Transa
 	case outcome == Confirmed:
 		return c.applyConfirmedLegs(first, answer)
 	default:
-		c.applyRefusedLeg(first, outcome, int(*answer.RefusedLeg))
-		return ""
+		return c.applyRefusedLeg(first, outcome, int(*answer.RefusedLeg))
 	}
 }
 
-// applyRefusedLeg leaves the refusal to be justified by the part with that leg, and by its amounts without up_to. Those with it
-// count for unreachable rights.
-func (c *Checker) applyRefusedLeg(first WriteIndex, outcome Outcome, legIndex int) {
+// applyRefusedLeg leaves the refusal to be justified by the part with that leg, and by its amounts without up_to.
+func (c *Checker) applyRefusedLeg(first WriteIndex, outcome Outcome, legIndex int) (problem string) {
 	legs := c.terms[first].Legs
 	c.setPartAmounts(first, func(index int) int64 {
-		if legs[index].UpTo && (outcome != RightsUnavailable || c.getWrite(first).flags&flagLocalOnly != 0) {
+		if legs[index].UpTo {
 			return 0
 		}
 		return getTarget(legs, index)
@@ -180,6 +179,36 @@ func (c *Checker) applyRefusedLeg(first WriteIndex, outcome Outcome, legIndex in
 			c.getWrite(first + WriteIndex(position)).flags |= flagOtherLegRefused
 		}
 	}
+	if part := c.GetPartIndex(first, legs[legIndex].From); outcome == RightsUnavailable && c.getWrite(part).amount == 0 && !c.mayRefuseUpToLegs(part) {
+		return "is refused for the rights of a payer that has only legs with up_to, although it has no remainder or is local_only"
+	}
+	return ""
+}
+
+// mayRefuseUpToLegs reports whether unreachable rights can refuse the legs with up_to of a part: another leg moves the remainder of
+// one of them, and the transaction is not local_only.
+func (c *Checker) mayRefuseUpToLegs(index WriteIndex) bool {
+	part, legs := c.getWrite(index), c.terms[c.getFirstPart(index)].Legs
+	return part.flags&flagLocalOnly == 0 &&
+		slices.ContainsFunc(legs, func(leg TransactionLeg) bool {
+			return leg.RemainderOf > 0 && legs[leg.RemainderOf-1].From == part.account
+		})
+}
+
+// getRefusedAmount returns what the account of a refused write must have lacked. Legs with up_to count only for unreachable rights,
+// with a remainder, and unless the links were healthy.
+func (c *Checker) getRefusedAmount(index WriteIndex) int64 {
+	write := c.getWrite(index)
+	amount := write.amount
+	if write.outcome == RightsUnavailable && c.mayRefuseUpToLegs(index) && !c.isHealthy(write.sentAt, write.answeredAt) {
+		legs := c.terms[c.getFirstPart(index)].Legs
+		for legIndex, leg := range legs {
+			if leg.UpTo && leg.From == write.account {
+				amount += min(getTarget(legs, legIndex), math.MaxInt64-amount)
+			}
+		}
+	}
+	return amount
 }
 
 func (c *Checker) applyConfirmedLegs(first WriteIndex, answer *pb.Transaction) (problem string) {

@@ -52,3 +52,41 @@ func TestCheckTransaction(t *testing.T) {
 		}
 	}
 }
+
+// In each case, alice has 100, and her leg with up_to of 120 is refused with rights_unavailable.
+func TestCheckUnreachableRightsOfALegWithUpTo(t *testing.T) {
+	const shop = AccountIndex(3)
+	for name, test := range map[string]struct {
+		hasRemainder, isHealthy, isLocalOnly bool
+		expectedRule                         Rule
+	}{
+		"remainder in a partition":   {hasRemainder: true},
+		"remainder on healthy links": {hasRemainder: true, isHealthy: true, expectedRule: RuleLiveness},
+		"remainder with local_only":  {hasRemainder: true, isLocalOnly: true, expectedRule: RuleTransaction},
+		"sweep in a partition":       {expectedRule: RuleTransaction},
+		"sweep on healthy links":     {isHealthy: true, expectedRule: RuleTransaction},
+	} {
+		f, attempt := newFixture(), newAttempt(us, 10, 20)
+		f.RecordAnswer(f.RecordWrite(Write{Kind: pb.PaymentKind_opening, ID: getTestAccountID(shop), Account: shop, Currency: "USD"}, 0), newAttempt(us, 0, 1), Confirmed)
+		legs, answer := []TransactionLeg{{From: alice, To: shop, Amount: 120, UpTo: true}}, &pb.Transaction{RefusedLeg: new(uint32(0))}
+		if test.hasRemainder {
+			legs = append(legs, TransactionLeg{From: bob, To: shop, RemainderOf: 1})
+		}
+		for _, leg := range legs {
+			answer.Legs = append(answer.Legs, &pb.LegOutcome{From: getTestAccountID(leg.From), To: getTestAccountID(leg.To)})
+		}
+		if test.isHealthy {
+			f.RecordHealthyPeriod(0, attempt.AnsweredAt)
+		}
+		write := NewTransaction("us.t", legs...)
+		write.LocalOnly = test.isLocalOnly
+		index := f.RecordWrite(write, attempt.SentAt)
+		f.RecordLegs(index, RightsUnavailable, answer)
+		f.RecordAnswer(index, attempt, RightsUnavailable)
+		if report := f.Check(); test.expectedRule == "" {
+			require.Empty(t, report.Violations, name)
+		} else {
+			require.Contains(t, getRules(report), test.expectedRule, name)
+		}
+	}
+}

@@ -79,7 +79,7 @@ func init() {
 			{"decision_counts_unused_borrow", "", []substitution{{"core/shard/write.go", "operation.Operation != wire.Operation_TRANSACTION && l.deferred", "l.deferred"}}},
 		},
 		"TestRefusedTransactionReturnsItsRights": {
-			{"refusal_keeps_borrowed_rights", "", []substitution{{"core/shard/transaction.go", "l.placer.ReturnRights(key, returned)", ""}}},
+			{"refusal_keeps_borrowed_rights", "", []substitution{{"core/shard/transaction.go", "l.placer.ReturnRights(operation.Account, operation.Terms.GetRelatedId(), terms.GetId())", ""}}},
 		},
 		"TestRetryOfATransactionNeedsNoShardOfAPayee": {
 			{"retry_awaits_every_credit", "", []substitution{{"core/shard/write.go", "if !found || !operation.IsWrite() {", "if !found || true {"}}},
@@ -95,11 +95,23 @@ func init() {
 			{"local_debits_overtake_a_sweep", "", []substitution{{"core/shard/borrow/borrower.go", "first = queue.exclusiveDebit", ""}}},
 		},
 		"TestOverdraftIsNotRefusedWhileItsMoneyMovesBetweenThePayers": {
-			{"refusal_trusts_stale_shortfall", "", []substitution{{"core/shard/transaction/refusal.go", "if check.surplus == 0 ||", "if true ||"}}},
-			{"bound_omits_debits", "", []substitution{{"core/ledger/balance_bound.go", "max(0, -record.GetShareChange())", "0"}}},
+			{"refusal_trusts_stale_shortfall", "", []substitution{{"core/shard/transaction/refusal.go", "if !check.hadSurplus ||", "if true ||"}}},
+			{"bound_omits_debits", "", []substitution{{"core/ledger/balance_bound.go", "bound = bound.AddAmount(fall)", ""}}},
 		},
 		"TestUncoveredOverdraftIsRefusedDuringAStreamOfSmallCredits": {
 			{"any_credit_restarts_a_transaction", "", []substitution{{"core/shard/transaction/refusal.go", " || check.surplus < check.shortfall", ""}}},
+		},
+		"TestUncoveredOverdraftIsRefusedDespiteAHighTurnover": {
+			{"bound_ignores_recent_mark", "", []substitution{{"core/shard/transaction.go", "terms.GetRecentMark()", "terms.GetHistoryMark()"}}},
+		},
+		"TestSweepEmptiesAnAccountDuringAStreamOfLocalTransactions": {
+			{"local_reservations_overtake_a_sweep", "", []substitution{{"core/shard/transaction/participant.go", "return operation.LocalOnly &&", "return false &&"}}},
+		},
+		"TestConfirmedTransactionReturnsNoRights": {
+			{"confirmation_returns_rights", "", []substitution{{"core/shard/borrow/unused_rights.go", "case found && !part.IsRefused():", "case false:"}}},
+		},
+		"TestFeedFromLatestHasEveryPartThatIsCommittedAfterItsStart": {
+			{"latest_passes_pending_part", "", []substitution{{"core/shard/query/feed.go", "arrivalCount = operation.ArrivalPosition", ""}}},
 		},
 		"TestShortfallInAPartitionLeavesNoKnownMoney": {
 			{"shortfall_ignores_unreachable_share", "", []substitution{{"core/shard/borrow/shortfall.go", "&& b.hasUnreachableShare(debit)", "&& false"}}},

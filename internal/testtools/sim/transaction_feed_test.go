@@ -116,3 +116,41 @@ func TestFeedHasThePartsOfABusyPayerInOrder(t *testing.T) {
 		require.Equal(t, orders[0], orders[len(orders)-1])
 	}
 }
+
+// The decider's commits take 40 ms, during which the later payer takes deposits. Readers start at the cursor latest meanwhile.
+func TestFeedFromLatestHasEveryPartThatIsCommittedAfterItsStart(t *testing.T) {
+	const commitDelay, replyDelay = 40 * time.Millisecond, 10 * time.Millisecond
+	r, firstID, secondID := startTwoShardRun(t)
+	home, decider := r.regions[regionUS], r.getPreferredLeader(0)
+	for _, id := range home.placement[0][1:] {
+		r.network.links[decider.index][home.nodes[id.Index()].index].addDelay(commitDelay)
+	}
+	home.servers = []*node{r.getPreferredLeader(1)}
+	var transactions []*pendingResult
+	// laterIndexes has, by reader, the index of the first transaction without an answer at replyDelay after its start.
+	var readers []*feedReader
+	laterIndexes := map[*feedReader]int{}
+	for range 40 {
+		transactions = append(transactions, r.sendText(regionUS, 5*time.Second, "%s", r.formatJointPayment(firstID, secondID, 1)))
+		r.sendText(regionUS, 5*time.Second, `{"deposit": {"account_id": %q, "id": %q, "amount": 1}}`, secondID, r.newID(regionUS))
+		reader := &feedReader{s: r.simulation, query: pb.ListChangesRequest{Cursor: server.LatestCursor}}
+		readers = append(readers, reader)
+		reader.readPage(func(bool) {
+			r.scheduleAfter(replyDelay, func() {
+				laterIndexes[reader] = slices.IndexFunc(transactions, func(transaction *pendingResult) bool { return transaction.Result == nil })
+			})
+		})
+		r.runFor(12 * time.Millisecond)
+	}
+	r.runFor(time.Second)
+	var checkedCount int
+	for _, reader := range readers {
+		if reader.readToEnd(); laterIndexes[reader] >= 0 {
+			for _, transaction := range transactions[laterIndexes[reader]:] {
+				checkedCount++
+				require.Contains(t, listChangeIDs(reader.changes), secondID+"/transfer/"+r.awaitWrite(transaction).Id)
+			}
+		}
+	}
+	require.Positive(t, checkedCount)
+}

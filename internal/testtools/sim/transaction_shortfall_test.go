@@ -12,6 +12,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // pendingResult is that of an operation that was sent once. Result is nil until the answer.
@@ -143,15 +144,15 @@ func startRefusedOverdraft(t *testing.T) (r *clockRun, overdraft *pendingResult)
 	r.executeOperation(regionEU, `{"create_account": {"id": "eu.alice", "currency": "USD", "opening_balance": 1000}}`)
 	creditID := r.openPlacedAccount(regionUS, 50)
 	r.runFor(2 * time.Second)
-	require.Equal(t, "1000", r.getRights("eu.alice", "eu"))
+	require.Equal(t, "1000", r.getRightsOfEU("eu.alice"))
 	overdraft = r.sendText(regionUS, server.DefaultTimeout, "%s", r.formatOverdraft("eu.alice", creditID, 2000))
-	r.runUntil(time.Second, func() bool { return r.getRights("eu.alice", "eu") == "0" })
+	r.runUntil(time.Second, func() bool { return r.getRightsOfEU("eu.alice") == "0" })
 	return r, overdraft
 }
 
-// getRights returns the share of regionName, as eu knows it.
-func (r *clockRun) getRights(accountID, regionName string) string {
-	return r.awaitResult(r.sendText(regionEU, server.DefaultTimeout, `{"get_account": {"id": %q}}`, accountID)).GetAccount().GetRights()[regionName]
+// getRightsOfEU returns the share of eu, as that region knows it.
+func (r *clockRun) getRightsOfEU(accountID string) string {
+	return r.awaitResult(r.sendText(regionEU, server.DefaultTimeout, `{"get_account": {"id": %q}}`, accountID)).GetAccount().GetRights()["eu"]
 }
 
 func TestRefusedTransactionReturnsItsRights(t *testing.T) {
@@ -168,4 +169,147 @@ func TestPartitionKeepsTheRightsOfARefusedTransaction(t *testing.T) {
 	r.setBlockedCount(regionEU, 1)
 	require.Equal(t, "rights_unavailable", r.getOutcome(regionEU, `{"withdraw": {"account_id": "eu.alice", "id": "eu.cash", "amount": 100}}`))
 	require.NotEqual(t, pb.Status_confirmed, r.awaitResult(overdraft).GetWrite().GetStatus())
+}
+
+// The payers never have more than 1,700 together, but the turnover of one of them during a barrier exceeds the shortfall.
+func TestUncoveredOverdraftIsRefusedDespiteAHighTurnover(t *testing.T) {
+	for _, test := range []struct {
+		region                  int
+		usesTransfers, isSecond bool
+	}{{regionUS, false, false}, {regionUS, true, false}, {regionUS, true, true}, {regionEU, false, false}, {regionEU, true, false}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			r := startClockRun(t, 2)
+			payerID, creditID, sourceID := r.openPlacedAccount(regionUS, 1000), r.openPlacedAccount(regionUS, 500), r.openPlacedAccount(test.region, 1_000_000)
+			busyID := payerID
+			if r.runFor(time.Second); test.isSecond {
+				busyID = creditID
+			}
+			overdraft := r.sendText(regionUS, 5*time.Second, "%s", r.formatOverdraft(payerID, creditID, 2000))
+			for overdraft.Result == nil {
+				if test.usesTransfers {
+					r.awaitWrite(r.sendText(test.region, 5*time.Second, `{"transfer": {"account_id": %q, "id": %q, "payees": [{"to": %q, "amount": 200}]}}`,
+						sourceID, r.newID(test.region), busyID))
+				} else {
+					r.awaitWrite(r.sendText(test.region, 5*time.Second, `{"deposit": {"account_id": %q, "id": %q, "amount": 200}}`, busyID, r.newID(test.region)))
+				}
+				withdrawal := r.sendText(test.region, 5*time.Second, `{"withdraw": {"account_id": %q, "id": %q, "amount": 200}}`, busyID, r.newID(test.region))
+				require.Equal(t, "none", r.awaitWrite(withdrawal).Reason.String())
+				r.runFor(10 * time.Millisecond)
+			}
+			require.Equal(t, "insufficient_funds", r.awaitWrite(overdraft).Reason.String())
+		})
+	}
+}
+
+// The payers never have more than 1,600 together. In eu, one of them takes 50 transfers per second, and pays each out.
+func TestUncoveredOverdraftIsRefusedDespiteRemoteTransfers(t *testing.T) {
+	r := startClockRun(t, 2)
+	payerID, creditID, sourceID := r.openPlacedAccount(regionEU, 1000), r.openPlacedAccount(regionEU, 500), r.openPlacedAccount(regionEU, 1_000_000)
+	r.runFor(time.Second)
+	overdraft := r.sendText(regionUS, 10*time.Second, "%s", r.formatOverdraft(payerID, creditID, 2000))
+	for overdraft.Result == nil {
+		r.sendText(regionEU, 5*time.Second, `{"transfer": {"account_id": %q, "id": %q, "payees": [{"to": %q, "amount": 100}]}}`, sourceID, r.newID(regionEU), payerID)
+		r.runFor(10 * time.Millisecond)
+		r.sendText(regionEU, 5*time.Second, `{"withdraw": {"account_id": %q, "id": %q, "amount": 100}}`, payerID, r.newID(regionEU))
+		r.runFor(10 * time.Millisecond)
+	}
+	knownbugs.ExpectFailure(t, "remote-transfers-starve-overdraft", func(t require.TestingT) {
+		require.Equal(t, "insufficient_funds", overdraft.GetWrite().GetReason().String())
+	})
+}
+
+func TestSweepEmptiesAnAccountDuringAStreamOfLocalTransactions(t *testing.T) {
+	r := startClockRun(t, 2)
+	payerID := r.openPlacedAccount(regionUS, 100_000)
+	r.runFor(500 * time.Millisecond)
+	sweep := r.sendText(regionUS, server.DefaultTimeout, "%s", r.formatSweep(payerID))
+	r.repeatWhilePending(sweep, regionUS, `{"create_transaction": {"legs": [{"from": %q, "to": "us.shop", "amount": 1}], "id": %q, "local_only": true}}`, payerID)
+	require.Greater(t, r.awaitWrite(sweep).Transaction.Legs[0].Amount, int64(99_000))
+}
+
+// startExpiredOverdraft returns an uncovered transaction whose call has timed out after its request for the rights of eu.alice.
+func startExpiredOverdraft(t *testing.T) (r *clockRun, overdraft string) {
+	r = startClockRun(t, 2)
+	r.executeOperation(regionEU, `{"create_account": {"id": "eu.alice", "currency": "USD", "opening_balance": 1000}}`)
+	overdraft = r.formatOverdraft("eu.alice", r.openPlacedAccount(regionUS, 50), 2000)
+	r.runFor(2 * time.Second)
+	require.NotNil(t, r.awaitResult(r.sendText(regionUS, 180*time.Millisecond, "%s", overdraft)).GetError())
+	r.runFor(500 * time.Millisecond)
+	require.Equal(t, "0", r.getRightsOfEU("eu.alice"))
+	return r, overdraft
+}
+
+func TestRefusedRetryReturnsTheRightsOfAnExpiredAttempt(t *testing.T) {
+	for _, retryDelay := range []time.Duration{0, 10 * time.Second} {
+		t.Run(retryDelay.String(), func(t *testing.T) {
+			r, overdraft := startExpiredOverdraft(t)
+			r.runFor(retryDelay)
+			require.Equal(t, "insufficient_funds", r.getOutcome(regionUS, overdraft))
+			r.runFor(300 * time.Millisecond)
+			require.Equal(t, "1000", r.getRightsOfEU("eu.alice"))
+		})
+	}
+}
+
+func TestRefusedTransactionReturnsItsRightsAfterAPartition(t *testing.T) {
+	r, overdraft := startExpiredOverdraft(t)
+	r.setBlockedCount(regionEU, 1)
+	r.runFor(3 * time.Second)
+	require.Equal(t, "rights_unavailable", r.getOutcome(regionUS, overdraft))
+	r.setBlockedCount(regionEU, 0)
+	r.runFor(convergenceLimit)
+	require.Equal(t, "1000", r.getRightsOfEU("eu.alice"))
+}
+
+func TestRefusedTransactionReturnsItsRightsAfterALeaderChange(t *testing.T) {
+	r, overdraft := startExpiredOverdraft(t)
+	for _, target := range r.regions[regionUS].nodes {
+		target.killProcess()
+		target.startProcess()
+	}
+	r.waitUntilRecovered()
+	require.Equal(t, "insufficient_funds", r.getOutcome(regionUS, overdraft))
+	r.runFor(2 * time.Second)
+	rights := r.getRightsOfEU("eu.alice")
+	knownbugs.ExpectFailure(t, "leader-change-keeps-borrowed-rights", func(t require.TestingT) { require.Equal(t, "1000", rights) })
+}
+
+func TestTransactionWithoutARetryReturnsItsRights(t *testing.T) {
+	r, _ := startExpiredOverdraft(t)
+	r.runFor(62 * time.Second)
+	require.Equal(t, "1000", r.getRightsOfEU("eu.alice"))
+}
+
+func TestConfirmedTransactionReturnsNoRights(t *testing.T) {
+	r := startClockRun(t, 2)
+	r.requireWrite(regionEU, pb.Reason_none, `{"deposit": {"account_id": "us.payer", "id": "eu.deposit", "amount": 1000}}`)
+	r.runFor(300 * time.Millisecond)
+	require.Equal(t, "1000", r.getRightsOfEU("us.payer"))
+	require.Equal(t, "none", r.getOutcome(regionUS, r.formatSweep("us.payer")))
+	r.requireWrite(regionUS, pb.Reason_none, `{"deposit": {"account_id": "us.payer", "id": "us.deposit", "amount": 500}}`)
+	for range 130 {
+		r.runFor(500 * time.Millisecond)
+		require.Equal(t, "0", r.getRightsOfEU("us.payer"))
+	}
+}
+
+// The second payer has 500 in us and borrows 1,000. Each message from the decider to its shard arrives twice.
+func TestRepeatedReleaseReturnsTheRightsOnce(t *testing.T) {
+	r := newClockRun(t, 2, func(s *scenario) { s.cluster = newCluster(s.topology.Regions, 2, func() int { return 6 }) })
+	r.openAccounts()
+	firstID, secondID := findAccountOnShard(0, 2), findAccountOnShard(1, 2)
+	r.executeOperation(regionUS, `{"create_account": {"id": %q, "currency": "USD"}}`, firstID)
+	r.executeOperation(regionUS, `{"create_account": {"id": %q, "currency": "USD", "opening_balance": 500}}`, secondID)
+	r.runFor(5 * time.Second)
+	r.requireWrite(regionEU, pb.Reason_none, `{"deposit": {"account_id": %q, "id": "eu.deposit", "amount": 1000}}`, secondID)
+	r.runFor(time.Second)
+	require.Equal(t, "1000", r.getRightsOfEU(secondID))
+	path := &r.network.links[r.getPreferredLeader(0).index][r.getPreferredLeader(1).index]
+	path.duplicating, path.probability = 1, 1
+	transaction := r.sendText(regionUS, server.DefaultTimeout, `{"create_transaction": {"id": "us.t", "legs": [{"from": %q, "to": "us.payer", "amount": 5, "up_to": true}, `+
+		`{"from": "us.shop", "to": "us.payer", "remainder_of": 0}, {"from": %q, "to": "us.payer", "amount": 1500}]}}`, firstID, secondID)
+	r.runUntil(time.Second, func() bool { return r.getRightsOfEU(secondID) == "0" })
+	require.Equal(t, "insufficient_funds", r.awaitWrite(transaction).Reason.String())
+	r.runFor(time.Second)
+	require.Equal(t, "1000", r.getRightsOfEU(secondID))
 }

@@ -70,7 +70,7 @@ func New(options Options) (*Borrower, *Lender, *Placer) {
 	borrower := &Borrower{
 		turn: options.Turn, ledger: options.Ledger, links: options.Links, barrier: options.Barrier,
 		reply: options.Reply, proposeWrite: options.ProposeWrite, watchAccount: options.WatchAccount, expireHolds: options.ExpireHolds,
-		queuesByID: map[string]*debitQueue{}, debitsByID: map[debitID]*waitingDebit{},
+		queuesByID: map[string]*debitQueue{}, debitsByID: map[debitID]*waitingDebit{}, loans: transactionLoans{byID: map[debitID]*transactionLoan{}},
 		bounds: balanceBounds{appliedDebits: map[cut.Timestamp]appliedDebit{}},
 	}
 	borrower.suspension.queues.OnExpiry = borrower.resumeQueue
@@ -103,6 +103,7 @@ type Borrower struct {
 	due         []*debitQueue
 	debitsByID  map[debitID]*waitingDebit
 	stalled     stalledDebits
+	loans       transactionLoans
 	// waitingCount includes the repeats.
 	waitingCount int
 	reviewTime   time.Duration
@@ -174,8 +175,8 @@ type waitingDebit struct {
 	isWatchedSinceTicket bool
 	// isRenewed means that a drawdown has been too large for a refusal.
 	isRenewed bool
-	// peakShares is nil unless this is a reservation. It has this region's share at the first review, and each other's highest since.
-	peakShares *rights.Amounts
+	// loan is nil unless this is a reservation.
+	loan *transactionLoan
 	// isExclusive means that no later debit may overtake this one; see claimRights.
 	isExclusive bool
 	// number is the Borrower's debitCount at the debit's arrival.
@@ -220,7 +221,7 @@ func (b *Borrower) getView(key postings.AccountKey) rights.View {
 }
 
 // JoinEarlierAttempt reports whether operation repeats a debit that still waits, and if so defers it until that ends. A local_only debit
-// has no other way to wait for an exclusive one. A reservation does not, since it may be stored already and block that debit.
+// has no other way to wait for an exclusive one. A reservation may be stored already and block that debit, so its Participant defers it.
 func (b *Borrower) JoinEarlierAttempt(operation *call.Operation) bool {
 	queue := b.queuesByID[operation.Account]
 	if queue == nil { // This lookup is cheaper, and GetReserve repeats it anyway.
@@ -237,6 +238,12 @@ func (b *Borrower) JoinEarlierAttempt(operation *call.Operation) bool {
 	first.repeats = append(first.repeats, operation)
 	b.waitingCount++
 	return true
+}
+
+// HasExclusiveDebit reports whether a debit of the account waits that no later one may overtake.
+func (b *Borrower) HasExclusiveDebit(accountID string) bool {
+	queue := b.queuesByID[accountID]
+	return queue != nil && queue.exclusiveDebit != nil
 }
 
 // GetReserve returns the part of the local share that a new debit must leave to the debits that wait. A local_only debit
@@ -303,7 +310,7 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 		// That region cannot answer, and the refusal of a replay is not final.
 		debit.ticket = debit.ticket.SkipWait()
 	}
-	debit.firstTicket = debit.ticket
+	debit.firstTicket, debit.loan = debit.ticket, b.trackLoan(operation, key)
 	b.trackDrawdown(debit)
 	queue.appendDebit(debit)
 	operation.IsQueued, operation.CrossRegion = true, true

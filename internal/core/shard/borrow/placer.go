@@ -115,6 +115,7 @@ func (p *Placer) Tick() {
 	}
 	p.scanHomeChanges()
 	p.collectDebts()
+	p.reviewLoans()
 	p.continueDrain()
 	p.Policy.Rebalance(p.turn.Now)
 }

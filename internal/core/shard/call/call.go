@@ -52,8 +52,8 @@ type Operation struct {
 	// Response is withheld while UncommittedCredits is positive.
 	Response           *wire.Response
 	UncommittedCredits int
-	// ArrivalPosition is the shard's arrival count at the first proposal of a write, or at the last review that kept it waiting. It is 0
-	// if that is unknown.
+	// ArrivalPosition is the shard's arrival count at the first proposal of a write, or at the last review that kept it waiting. For a page
+	// of the feed, it is that before the wait for late parts. It is 0 if that is unknown.
 	ArrivalPosition uint64
 	// UncoveredAmount is the ledger.Write.UncoveredAmount for a refusal with insufficient_funds.
 	UncoveredAmount int64

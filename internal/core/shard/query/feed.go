@@ -125,7 +125,8 @@ func (r *Reader) IsShortFeedPage(operation *call.Operation) bool {
 	return operation.PageSize == 0 || r.ledger.History.GetArrivalCount() <= getFeedIndex(operation.PageStart)+maxShortPageArrivals
 }
 
-// ReplyWithArrivals lists the confirmed payments in a range of the arrival log. Page size 0 asks for the log's end.
+// ReplyWithArrivals lists the confirmed payments in a range of the arrival log. Page size 0 asks for the log's end, as of the
+// operation's ArrivalPosition if it has one.
 func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
 	var scan *feedScan
 	var firstPosition feedPosition
@@ -153,6 +154,9 @@ func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
 		return nil, nil
 	}
 	index, arrivalCount := getFeedIndex(operation.PageStart), r.ledger.History.GetArrivalCount()
+	if operation.PageSize == 0 && operation.ArrivalPosition > 0 {
+		arrivalCount = operation.ArrivalPosition
+	}
 	startTimestamp := operation.Position.GetFeedStart()
 	skipsToStart := operation.PageStart == 0 && startTimestamp > 0
 	if skipsToStart {

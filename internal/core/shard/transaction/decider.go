@@ -6,6 +6,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/legs"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -65,8 +66,6 @@ type attempt struct {
 	Decision
 	// payers is in the order of legs.SortPayers.
 	payers []payer
-	// borrowedAmounts has, by payer, those of its last reservation that has borrowed.
-	borrowedAmounts map[string][]int64
 	// repeats are later calls with the same ID. They start over when this one ends.
 	repeats []*call.Operation
 	// yieldTime is 0 while the attempt has no reservation.
@@ -238,19 +237,9 @@ func (d *Decider) requestReservation(a *attempt, p *payer, demand legs.Demand) {
 		if p.reservationID == id {
 			d.receiveReservation(a, p, response)
 		} else if response.Code == wire.Code_OK && response.Reason == pb.Reason_none && response.Reservation != nil {
-			a.recordBorrowedAmounts(p, response)
 			d.sendRelease(a, p, id) // It may have followed the first release.
 		}
 	})
-}
-
-func (a *attempt) recordBorrowedAmounts(p *payer, response *wire.Response) {
-	if amounts := response.Reservation.GetBorrowedAmounts(); len(amounts) > 0 {
-		if a.borrowedAmounts == nil {
-			a.borrowedAmounts = map[string][]int64{}
-		}
-		a.borrowedAmounts[p.accountID] = amounts
-	}
 }
 
 // acceptResponse reports whether a step has succeeded, and otherwise ends the attempt.
@@ -268,7 +257,6 @@ func (d *Decider) receiveReservation(a *attempt, p *payer, response *wire.Respon
 	if !d.acceptResponse(a, response) {
 		return
 	}
-	a.recordBorrowedAmounts(p, response)
 	p.historyMark = response.Reservation.GetHistoryMark()
 	if p.state, p.amount = payerReserved, response.Reservation.GetAmount(); response.Reservation == nil || response.Reason != pb.Reason_none {
 		d.forgetReservation(p)
@@ -295,6 +283,12 @@ func (d *Decider) refuseAttempt(a *attempt, refusal pb.Reason, legIndex int) {
 	}
 	a.Transaction = legs.CopyRequest(a.Transaction)
 	a.Transaction.RefusedLeg = new(uint32(legIndex))
+	for index := range a.payers {
+		// An earlier attempt may have borrowed for a payer without a reservation.
+		if p := &a.payers[index]; p.reservationID == 0 && !a.operation.LocalOnly && d.ClusterVersion >= version.V7 {
+			d.sendRelease(a, p, 0)
+		}
+	}
 	d.releaseAll(a)
 	d.proposeDecision(a, refusal)
 }
@@ -353,25 +347,14 @@ func (d *Decider) releaseAll(a *attempt) {
 }
 
 func (d *Decider) releaseReservation(a *attempt, p *payer) {
-	if p.state = payerIdle; p.reservationID != 0 || len(a.getReturnedAmounts(p)) > 0 {
+	if p.state = payerIdle; p.reservationID != 0 {
 		d.sendRelease(a, p, p.reservationID)
 		d.forgetReservation(p)
 	}
 }
 
-// getReturnedAmounts is nil unless the transaction is refused, since any other attempt or its retry still needs the rights.
-func (a *attempt) getReturnedAmounts(p *payer) []int64 {
-	if a.Transaction.RefusedLeg == nil {
-		return nil
-	}
-	return a.borrowedAmounts[p.accountID]
-}
-
 func (d *Decider) sendRelease(a *attempt, p *payer, id uint64) {
-	terms := &wire.Terms{RelatedId: a.operation.PaymentId, Reservation: &wire.Reservation{Id: id, ReturnedAmounts: a.getReturnedAmounts(p)}}
-	if terms.Reservation.ReturnedAmounts != nil {
-		delete(a.borrowedAmounts, p.accountID)
-	}
+	terms := &wire.Terms{RelatedId: a.operation.PaymentId, Reservation: &wire.Reservation{Id: id, IsRefused: a.Transaction.RefusedLeg != nil}}
 	d.CallShard(&wire.Request{Operation: wire.Operation_RELEASE_RESERVATION, Account: p.accountID, Terms: terms}, d.Now+controlTimeout, func(*wire.Response) {})
 }
 

@@ -71,12 +71,18 @@ func (f *deciderFixture) grantReservation(payerID string, amount int64, clock ui
 	f.callbacks[payerID](&wire.Response{Reservation: &wire.ReservationOutcome{Amount: amount, Clock: clock}})
 }
 
-// sendBounds answers the pending requests for a bound with those in bounds, or else with 0.
+// sendBounds answers the pending requests for a mark, and then those for a bound with those in bounds, or else with 0.
 func (f *deciderFixture) sendBounds(bounds map[string]int64) {
+	f.answerCalls(wire.Operation_GET_HISTORY_MARK, nil)
+	f.answerCalls(wire.Operation_BOUND_BALANCE, bounds)
+}
+
+func (f *deciderFixture) answerCalls(operation wire.Operation, amounts map[string]int64) {
 	var answers []func()
 	for payerID, done := range f.callbacks {
-		if f.requests[payerID].Operation == wire.Operation_BOUND_BALANCE {
-			answers = append(answers, func() { done(&wire.Response{Reservation: &wire.ReservationOutcome{Amount: bounds[payerID]}}) })
+		if f.requests[payerID].Operation == operation {
+			outcome := &wire.ReservationOutcome{Amount: amounts[payerID], RecentAmount: amounts[payerID]}
+			answers = append(answers, func() { done(&wire.Response{Reservation: outcome}) })
 		}
 	}
 	for _, sendAnswer := range answers {
@@ -133,8 +139,9 @@ func TestDeciderRefusesARemainderOnlyIfTheBoundsDoNotCoverIt(t *testing.T) {
 		f := startDecider(t)
 		f.grantReservation("us.a", 4, 0)
 		f.callbacks["us.b"](&wire.Response{Reason: pb.Reason_insufficient_funds})
+		f.answerCalls(wire.Operation_GET_HISTORY_MARK, nil)
 		require.Equal(t, []string{
-			"RESERVE us.b 6", "RELEASE_RESERVATION us.a 0", "RELEASE_RESERVATION us.c 0", "BOUND_BALANCE us.a 0", "BOUND_BALANCE us.b 0",
+			"RESERVE us.b 6", "RELEASE_RESERVATION us.a 0", "RELEASE_RESERVATION us.c 0", "GET_HISTORY_MARK us.a 0", "BOUND_BALANCE us.a 0", "BOUND_BALANCE us.b 0",
 		}, f.takeCalls())
 		if f.sendBounds(map[string]int64{"us.a": bounds[0], "us.b": bounds[1]}); isRefused {
 			require.Equal(t, pb.Reason_insufficient_funds, f.refusal, "bounds %v", bounds)

@@ -30,6 +30,8 @@ type ParticipantOptions struct {
 	ProposeAgain, DropWrite func(operation *call.Operation)
 	// ServeAgain starts an operation over.
 	ServeAgain func(operation *call.Operation)
+	// HasExclusiveDebit is that of borrow.Borrower.
+	HasExclusiveDebit func(accountID string) bool
 }
 
 // Participant holds the operations that wait for a shard's reservations, and releases those reservations that their Decider has abandoned.
@@ -42,8 +44,10 @@ type Participant struct {
 	accounts      []*blockedAccount
 	accountsByKey map[postings.AccountKey]*blockedAccount
 	lookups       waitqueue.Queue[*call.Operation]
-	streamWaiters waitqueue.Queue[streamWaiter]
-	checkTimer    timing.Timer
+	// localReservations wait for an exclusive debit.
+	localReservations waitqueue.Queue[*call.Operation]
+	streamWaiters     waitqueue.Queue[streamWaiter]
+	checkTimer        timing.Timer
 	// checkedClock is the shard's clock at the last search.
 	checkedClock cut.Timestamp
 	// checkedIDs has the reservations that a check has taken since then.
@@ -111,9 +115,13 @@ func (p *Participant) BlockWrite(operation *call.Operation, result *ledger.Resul
 	}
 }
 
-// DeferReservation reports whether it has taken over a new reservation, because writes on its account are blocked.
-// A stored one may be what blocks them, so its request never waits.
+// DeferReservation reports whether it has taken over a new reservation, because writes on its account are blocked, or because it would
+// overtake an exclusive debit. A stored one may be what blocks those, so its request never waits.
 func (p *Participant) DeferReservation(operation *call.Operation) bool {
+	if p.overtakesExclusiveDebit(operation) {
+		p.localReservations.AddItem(operation, operation.Deadline)
+		return true
+	}
 	if len(p.accounts) == 0 {
 		return false
 	}
@@ -124,6 +132,11 @@ func (p *Participant) DeferReservation(operation *call.Operation) bool {
 	}
 	account.laterReservations.AddItem(operation, operation.Deadline)
 	return true
+}
+
+// overtakesExclusiveDebit is false without local_only, since the borrower then queues the reservation.
+func (p *Participant) overtakesExclusiveDebit(operation *call.Operation) bool {
+	return operation.LocalOnly && p.HasExclusiveDebit(operation.Account) && !p.repeatsStoredReservation(operation)
 }
 
 // DeferLookup reports whether it has taken over the lookup of a payment, whose part may be on its way to this shard.
@@ -144,6 +157,13 @@ func (p *Participant) PollWaiters() {
 			p.ServeAgain(operation)
 		}
 		return isSettled
+	})
+	p.localReservations.Poll(p.Now, func(operation *call.Operation) bool {
+		mustWait := p.overtakesExclusiveDebit(operation)
+		if !mustWait {
+			p.ServeAgain(operation)
+		}
+		return !mustWait
 	})
 	p.accounts = slices.DeleteFunc(p.accounts, func(account *blockedAccount) bool {
 		if p.pollAccount(account); len(account.writes) > 0 {

@@ -13,15 +13,20 @@ import (
 )
 
 // A reservation excludes debits, but no credits. So when the payer of a remainder is refused, the earlier payers may have more than they
-// have reserved, even the very money that it lacks. The Decider then asks all of them for a bound on their balances since their answers.
+// have reserved, even the very money that it lacks. The Decider then asks all of them for bounds on their balances.
 // It refuses only if those bounds, which hold at one common instant, do not cover the transaction. Otherwise it starts over.
+//
+// A bound covers a period from a mark in the payer's history, and may grow with the turnover of that period. So the Decider first fetches
+// recent marks, and the common instant is that of their last answer.
 
 // refusalCheck collects the bounds for the refusal of one payer.
 type refusalCheck struct {
 	refusal                pb.Reason
 	legIndex, pendingCount int
-	// surplus is what the earlier payers may have been able to pay beyond their reservations.
+	// surplus is what the earlier payers may have been able to pay beyond their reservations, at the common instant.
 	surplus int64
+	// hadSurplus means that one of them may have had more than its reservation at any instant since its answer.
+	hadSurplus bool
 	// shortfall is what the refused payer has lacked at least. It may be negative.
 	shortfall int64
 }
@@ -46,7 +51,7 @@ func (d *Decider) receiveRefusal(a *attempt, p *payer, response *wire.Response) 
 	legIndex := legs.FindUncoveredLeg(list, p.accountID, limit)
 	// The shortfall of a local_only transaction claims no proof.
 	if lacksFunds && len(sources) > 0 && a.operation.Replay == nil && !a.operation.LocalOnly && d.ClusterVersion >= version.V7 {
-		d.checkRefusal(a, &refusalCheck{refusal: refusal, legIndex: legIndex, pendingCount: len(sources) + 1}, *p, sources)
+		d.checkRefusal(a, &refusalCheck{refusal: refusal, legIndex: legIndex}, *p, sources)
 	} else {
 		d.refuseAttempt(a, refusal, legIndex)
 	}
@@ -65,20 +70,40 @@ func (a *attempt) listShortSources(p *payer) (sources []payer) {
 	return sources
 }
 
-// checkRefusal releases all reservations, since the bounds need none.
+// checkRefusal releases all reservations, since the bounds need none. The mark of the refused payer is recent already.
 func (d *Decider) checkRefusal(a *attempt, check *refusalCheck, refused payer, sources []payer) {
 	d.releaseAll(a)
-	a.yieldTime = 0
-	for _, p := range append(sources, refused) {
-		terms := &wire.Terms{Reservation: &wire.Reservation{HistoryMark: p.historyMark, AgeMs: uint32((d.Now - a.startTime).Milliseconds())}}
+	a.yieldTime, check.pendingCount = 0, len(sources)
+	recentMarks := map[string]*wire.HistoryMark{refused.accountID: refused.historyMark}
+	for _, p := range sources {
+		d.CallShard(&wire.Request{Operation: wire.Operation_GET_HISTORY_MARK, Account: p.accountID}, a.deadline, func(response *wire.Response) {
+			if a.isOver || !d.acceptResponse(a, response) {
+				return
+			}
+			recentMarks[p.accountID] = response.Reservation.GetHistoryMark()
+			if check.pendingCount--; check.pendingCount == 0 {
+				d.requestBounds(a, check, append(sources, refused), recentMarks)
+			}
+		})
+	}
+}
+
+// requestBounds takes the refused payer as the last of payers.
+func (d *Decider) requestBounds(a *attempt, check *refusalCheck, payers []payer, recentMarks map[string]*wire.HistoryMark) {
+	check.pendingCount = len(payers)
+	for index, p := range payers {
+		terms := &wire.Terms{Reservation: &wire.Reservation{
+			HistoryMark: p.historyMark, RecentMark: recentMarks[p.accountID], AgeMs: uint32((d.Now - a.startTime).Milliseconds()),
+		}}
 		d.CallShard(&wire.Request{Operation: wire.Operation_BOUND_BALANCE, Account: p.accountID, Terms: terms}, a.deadline, func(response *wire.Response) {
 			if a.isOver || !d.acceptResponse(a, response) {
 				return
 			}
-			if bound := response.Reservation.GetAmount(); p.accountID == refused.accountID {
+			if bound := response.Reservation.GetRecentAmount(); index == len(payers)-1 {
 				check.shortfall = p.demand.Minimum - bound
 			} else {
 				check.surplus = money.AddSaturating(check.surplus, max(0, min(bound, p.demand.Maximum)-p.amount))
+				check.hadSurplus = check.hadSurplus || response.Reservation.GetAmount() > p.amount
 			}
 			if response.Reservation.GetRightsUnreachable() {
 				check.refusal = pb.Reason_rights_unavailable
@@ -90,9 +115,9 @@ func (d *Decider) checkRefusal(a *attempt, check *refusalCheck, refused payer, s
 	}
 }
 
-// finishRefusalCheck needs no shortfall without a surplus, since the earlier payers' bounds also hold at the instant of the refusal's own proof.
+// finishRefusalCheck needs no shortfall without hadSurplus, since the earlier payers then had no more at the instant of the refusal's own proof.
 func (d *Decider) finishRefusalCheck(a *attempt, check *refusalCheck) {
-	if check.surplus == 0 || check.surplus < check.shortfall {
+	if !check.hadSurplus || check.surplus < check.shortfall {
 		d.refuseAttempt(a, check.refusal, check.legIndex)
 		return
 	}
