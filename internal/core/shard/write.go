@@ -293,7 +293,7 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 // raiseTokenTimestamp makes the consistency token of response cover timestamp, and keeps the timestamp that its answer shows.
 func raiseTokenTimestamp(response *wire.Response, timestamp cut.Timestamp) {
 	if timestamp > response.Timestamp {
-		response.WriteTimestamp, response.Timestamp = response.Timestamp, timestamp
+		response.WriteTimestamp, response.Timestamp = cmp.Or(response.WriteTimestamp, response.Timestamp), timestamp
 	}
 }
 
