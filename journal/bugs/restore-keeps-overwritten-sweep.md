@@ -11,7 +11,7 @@ This covers restore-keeps-overwritten-sweep and restore-keeps-unanswered-attempt
   reduces a shortfall the most and raises none. It never drops a write that has an answer, that the record lacks, that a lost write names, or whose credit has reached another shard.
 - **Rejected.** Dropping every unanswered end before a lost answer loses a committed deposit that has funded a confirmed debit. Comparing the legs' amounts and the lifted freezes would need a rule for every kind of write.
 - **Limits.** The sum omits what the record does not show: grants that arrived later, forwarding transfers, and the amounts that holds released. So the restore can drop a committed write that no client has an answer of, whose retry is then decided anew.
-  It keeps an attempt if a later one in the same tail seems to fund another lost write. The replay then lists `unfunded`, as before.
+  It [keeps an attempt](restore-keeps-attempt-before-deposit.md) if a later one in the same tail seems to fund another lost write. The replay then lists `unfunded`, as before.
 - **Cost.** `restore` holds each line's changes in memory, and rebuilds once more for each shard whose tail it drops for funds.
 - **Tests.** `TestRestoreDropsAnAttemptThatContradictsTheRecord`, `TestRestoreDropsAnUncommittedGrantThatAConfirmedWriteNeeds`, `TestRestoreDropsAnAttemptWhoseRetryWasAnsweredUnderAnotherPrefix`,
   `TestRestoreKeepsAnUnansweredTailThatFundsAConfirmedWrite` and `TestTailIsDroppedOnlyIfThatFundsALostWriteAndHarmsNone`.

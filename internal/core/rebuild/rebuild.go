@@ -55,6 +55,7 @@ type Rebuilder struct {
 	SummarizedPeriods []SummarizedPeriod
 	Repairs           []Repair
 	// UncommittedWrites follow CommittedTimestamp, and have their account as PayerID. A later leader may have overwritten them.
+	// They include tombstones and match records.
 	UncommittedWrites []TailPosting
 
 	// cuts holds the cuts after Floor, oldest first.
@@ -203,7 +204,7 @@ func (r *Rebuilder) addTailPosting(payload []byte) error {
 	if !posting.IsRefused() {
 		accountID = string(l.Accounts.GetAccountID(posting.Account))
 	}
-	if posting.Timestamp > r.CommittedTimestamp && !posting.IsDelivered() && !posting.IsTombstone() && !posting.IsMatch() {
+	if posting.Timestamp > r.CommittedTimestamp && !posting.IsDelivered() {
 		r.UncommittedWrites = append(r.UncommittedWrites, TailPosting{Posting: posting, PayerID: accountID})
 	}
 	if posting.IsRefused() {

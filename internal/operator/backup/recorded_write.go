@@ -53,7 +53,7 @@ func (p *Planner) checkUncommittedWrites(region int, fence *config.Cluster, shar
 	check.indexLines(p.Record, shards)
 	conflicts := check.listOtherOutcomes(shards)
 	if len(conflicts) == 0 {
-		conflicts = check.findUnfundedWrites(p.listLostWrites(&check), shards)
+		conflicts = check.findUnfundedWrites(p.listLostWrites(&check, shards), shards)
 	}
 	if len(conflicts) == 0 {
 		return nil
@@ -90,10 +90,15 @@ func (c *tailCheck) indexLines(record []RecordedWrite, shards []BuiltShard) {
 // compareAnswers reports whether the record has an answer for the ID of write, and whether write can be the posting that one describes.
 //
 // Two attempts of one ID never have the same timestamp, so that also distinguishes their amounts, lifted freezes and bodies.
+// No answer describes a match record, which the replay restores, or a tombstone. But a confirmed hold contradicts a tombstone.
 func (c *tailCheck) compareAnswers(write *rebuild.TailPosting) (isAnswered, isSame bool) {
 	key := c.getKey(write)
 	for _, line := range c.lines[key] {
-		if answer := line.Answer; answer != nil {
+		switch answer := line.Answer; {
+		case answer == nil || write.IsMatch():
+		case write.IsTombstone():
+			isAnswered = isAnswered || line.ID == key.id && answer.Status == pb.Status_confirmed && answer.Timestamp > c.replayedUntil
+		default:
 			isAnswered = true
 			isSame = isSame || line.ID == key.id && answer.Reason == write.Refusal && (answer.Timestamp == write.Timestamp || answer.Timestamp <= c.replayedUntil)
 		}
@@ -101,12 +106,29 @@ func (c *tailCheck) compareAnswers(write *rebuild.TailPosting) (isAnswered, isSa
 	return isAnswered, isSame
 }
 
+// trimCommittedPrefix returns tail after the last write whose timestamp is in an answer. That write is committed, and so are all before it.
+func (c *tailCheck) trimCommittedPrefix(tail []rebuild.TailPosting) []rebuild.TailPosting {
+	for index, write := range slices.Backward(tail) {
+		key := c.getKey(&write)
+		if slices.ContainsFunc(c.lines[key], func(line *RecordedWrite) bool {
+			return line.ID == key.id && line.Answer.GetTimestamp() == write.Timestamp
+		}) {
+			return tail[index+1:]
+		}
+	}
+	return tail
+}
+
 // listOtherOutcomes returns a conflict for the first write of each shard whose client got the answer of another attempt.
 func (c *tailCheck) listOtherOutcomes(shards []BuiltShard) (conflicts []rebuild.ConflictError) {
 	for _, shard := range shards {
-		for _, write := range shard.UncommittedWrites {
+		tail := c.trimCommittedPrefix(shard.UncommittedWrites)
+		for index, write := range tail {
 			if isAnswered, isSame := c.compareAnswers(&write); isAnswered && !isSame {
 				description := fmt.Sprintf("the clients' record has another outcome of %q on account %q", c.getKey(&write).id, write.PayerID)
+				if index > 0 && tail[index-1].IsTombstone() { // write is its void.
+					write = tail[index-1]
+				}
 				conflicts = append(conflicts, rebuild.ConflictError{DebitShard: shard.Shard, Timestamp: write.Timestamp, Description: description})
 				break
 			}
@@ -116,15 +138,22 @@ func (c *tailCheck) listOtherOutcomes(shards []BuiltShard) (conflicts []rebuild.
 }
 
 // listLostWrites returns the region's confirmed writes that follow all that their shards have, once each and in timestamp order.
-func (p *Planner) listLostWrites(check *tailCheck) (lost []*RecordedWrite) {
+func (p *Planner) listLostWrites(check *tailCheck, built []BuiltShard) (lost []*RecordedWrite) {
 	shards, isListed := check.cluster.GetShardMap(), map[writeKey]bool{}
+	for _, shard := range built {
+		for _, write := range shard.UncommittedWrites {
+			if write.IsRequested() && !write.IsTombstone() && !write.IsMatch() {
+				isListed[check.getKey(&write)] = true
+			}
+		}
+	}
 	for index := range p.Record {
 		line := &p.Record[index]
 		if line.Region != check.region || line.Answer.GetStatus() != pb.Status_confirmed {
 			continue
 		}
 		key, committed := writeKey{line.AccountID, line.ID, line.IsOpening}, p.shards[shards.GetShard(line.AccountID)].Committed[check.region]
-		if _, isUncommitted := check.lines[key]; !isUncommitted && !isListed[key] && line.Answer.Timestamp > committed.GetLastTimestamp(check.region) {
+		if !isListed[key] && line.Answer.Timestamp > committed.GetLastTimestamp(check.region) {
 			lost, isListed[key] = append(lost, line), true
 		}
 	}

@@ -150,7 +150,7 @@ func (c *tailCheck) findFirstDroppedWrite(tail []rebuild.TailPosting, demand los
 // listDroppableChanges returns false if write is known to be committed, or if a client without a record may have its answer.
 func (c *tailCheck) listDroppableChanges(write *rebuild.TailPosting, demand lostDemand, funds map[FundsKey]int64) (changes []FundsChange, mayDrop bool) {
 	key := c.getKey(write)
-	if lines, hasID := c.lines[key]; hasID {
+	if lines, hasID := c.lines[key]; hasID && !write.IsTombstone() { // The void that follows a tombstone stands for both.
 		if isAnswered, _ := c.compareAnswers(write); isAnswered || len(lines) == 0 || demand.requiredIDs[key.id] && !write.IsRefused() {
 			return nil, false
 		}

@@ -12,10 +12,11 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// tailFixture keeps the clients' record. PAYER in a request is ledgertest.Payer, which has 1000 in us, and PAYEE is on the other shard.
+// tailFixture keeps the clients' record. PAYER in a request is ledgertest.Payer, which has 1000 in us, NEAR is on its shard, and PAYEE on the other.
 type tailFixture struct {
 	sourceFixture
 	record []*replayedWrite
@@ -36,7 +37,7 @@ func startTailFixture(t *testing.T, setup ...string) *tailFixture {
 }
 
 func (f *tailFixture) parseLine(text string) (*replayedWrite, *wire.Request) {
-	text = strings.NewReplacer("PAYER", `"`+ledgertest.Payer+`"`, "PAYEE", `"`+ledgertest.FarPayee+`"`).Replace(text)
+	text = strings.NewReplacer("PAYER", `"`+ledgertest.Payer+`"`, "PAYEE", `"`+ledgertest.FarPayee+`"`, "NEAR", `"`+ledgertest.NearPayee+`"`).Replace(text)
 	write, request := &replayedWrite{operation: new(pb.Operation)}, new(wire.Request)
 	require.NoError(f.t, prototext.Unmarshal([]byte(text), write.operation))
 	require.NoError(f.t, f.regions[regionUS].converter.ConvertOperation(write.operation, request))
@@ -73,6 +74,27 @@ func (f *tailFixture) storeAttempt(text string) {
 	leader.cutPower()
 	f.blockLinks(leader, followers, -1)
 	f.runFor(5 * time.Second)
+}
+
+// commitUnacknowledgedWrites stops the leader of shard 0 before it learns that its followers have stored texts. Its successor commits them.
+func (f *tailFixture) commitUnacknowledgedWrites(texts ...string) {
+	for _, follower := range f.followers {
+		f.blockLinks(follower, []*node{f.leader}, 1)
+		defer f.blockLinks(follower, []*node{f.leader}, -1)
+	}
+	f.sendUnansweredWrites(texts)
+}
+
+// sendUnansweredWrites sends texts to the leader of shard 0, and then stops it.
+func (f *tailFixture) sendUnansweredWrites(texts []string) {
+	for _, text := range texts {
+		write, request := f.parseLine(text)
+		f.sendRequest(f.leader, request, 30*time.Millisecond, func(checker.Attempt, *wire.Response) {})
+		f.record = append(f.record, write)
+		f.runFor(30 * time.Millisecond)
+	}
+	f.leader.cutPower()
+	f.runFor(time.Second)
 }
 
 func (f *tailFixture) blockLinks(leader *node, followers []*node, change int) {
@@ -164,21 +186,9 @@ func TestRestoreKeepsAnUnansweredTailThatFundsAConfirmedWrite(t *testing.T) {
 	t.Parallel()
 	f := startTailFixture(t)
 	f.loss.changeIsolation(1)
-	leader, followers := f.leader, f.followers
-	f.network.links[followers[0].index][leader.index].blocked++
-	f.network.links[followers[1].index][leader.index].blocked++
-	for _, text := range []string{`withdraw {account_id: PAYER id: "us.first" amount: 700}`, `deposit {account_id: PAYER id: "us.in" amount: 5000}`} {
-		write, request := f.parseLine(text)
-		f.sendRequest(leader, request, 30*time.Millisecond, func(checker.Attempt, *wire.Response) {})
-		f.record = append(f.record, write)
-		f.runFor(30 * time.Millisecond)
-	}
-	leader.cutPower()
-	f.runFor(time.Second)
+	f.commitUnacknowledgedWrites(`withdraw {account_id: PAYER id: "us.first" amount: 700}`, `deposit {account_id: PAYER id: "us.in" amount: 5000}`)
 	f.executeLines(`withdraw {account_id: PAYER id: "us.second" amount: 5300}`)
 	sources := f.loseDisks(f.listRunningNodes()...)
-	f.network.links[followers[0].index][leader.index].blocked--
-	f.network.links[followers[1].index][leader.index].blocked--
 	f.loss.changeIsolation(-1)
 	require.Empty(t, f.restoreAndReplay(sources, func() {}))
 	f.openRegion(regionUS)
@@ -230,4 +240,70 @@ func TestRestoreDropsAnAttemptWhoseRetryWasAnsweredUnderAnotherPrefix(t *testing
 	require.Empty(t, f.restoreAndReplay(sources, func() {}))
 	f.openRegion(regionUS)
 	f.requireBalances("1050", "0")
+}
+
+// A client without a record has got the answer of a match record, which follows the unanswered withdrawal in the leader's tail.
+func TestRestoreKeepsAMatchRecordThatTheRecordLacks(t *testing.T) {
+	t.Parallel()
+	const deposit = `deposit {account_id: PAYER id: "us.wire" amount: 50 match_any_region: true}`
+	f := startTailFixture(t)
+	original, _ := f.parseLine(strings.Replace(deposit, "us.wire", "eu.wire", 1))
+	require.Equal(t, "eu.wire", blockingCluster{f.simulation}.Execute(regionEU, []*pb.Operation{original.operation})[0].GetWrite().GetId())
+	f.executeLines(`create_hold {account_id: PAYER id: "us.hold" to: PAYEE amount: 600 timeout {seconds: 900}}`)
+	f.runFor(3 * time.Second)
+	f.loss.changeIsolation(1)
+	f.commitUnacknowledgedWrites(`withdraw {account_id: PAYER id: "us.first" amount: 300}`, deposit)
+	f.record = f.record[:len(f.record)-1]
+	// The restore does not count what the void releases, so us.first seems to have taken the money of us.second.
+	f.executeLines(`void_hold {account_id: PAYER hold_id: "us.hold" id: "us.void"}`, `withdraw {account_id: PAYER id: "us.second" amount: 700}`)
+	sources := f.loseDisks(f.listRunningNodes()...)
+	f.loss.changeIsolation(-1)
+	require.Empty(t, f.restoreAndReplay(sources, func() {}))
+	f.openRegion(regionUS)
+	f.requireBalances("50", "0")
+}
+
+// The void has preceded its hold only on the deposed leader, whose tombstone must not end the hold that the successor has confirmed.
+func TestRestoreDropsAnUncommittedTombstone(t *testing.T) {
+	t.Parallel()
+	const (
+		void    = `void_hold {account_id: PAYER hold_id: "us.hold" id: "us.void" allow_missing: true}`
+		hold    = `create_hold {account_id: PAYER id: "us.hold" to: PAYEE amount: 100 timeout {seconds: 900}}`
+		capture = `capture_hold {account_id: PAYER hold_id: "us.hold" id: "us.capture" amount: 70 keep_open: true}`
+	)
+	for name, test := range map[string]struct {
+		laterWrites []string
+		held        string
+	}{"unanswered void": {[]string{hold, capture}, "30"}, "retried void": {[]string{hold, capture, void}, "0"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startTailFixture(t)
+			f.loss.changeIsolation(1)
+			f.storeAttempt(void)
+			f.executeLines(test.laterWrites...)
+			sources := f.loseDisks(f.listRunningNodes()...)
+			f.loss.changeIsolation(-1)
+			require.Empty(t, f.restoreAndReplay(sources, func() {}))
+			f.openRegion(regionUS)
+			f.requireBalances("930", "70")
+			require.EqualValues(t, test.held, f.loss.requireAccount(regionUS, ledgertest.Payer).Held)
+		})
+	}
+}
+
+// The successor has neither write of the tail. Its withdrawal from NEAR takes what a void has released, but seems to need the deposit.
+func TestRestoreDropsAnAttemptBeforeADepositThatSeemsToFundALostWrite(t *testing.T) {
+	t.Parallel()
+	f := startTailFixture(t, `create_account {id: NEAR currency: "USD"}`, `deposit {account_id: NEAR id: "us.funds" amount: 2}`,
+		`create_hold {account_id: NEAR id: "us.hold" to: PAYEE amount: 2 timeout {seconds: 900}}`)
+	f.loss.changeIsolation(1)
+	f.blockLinks(f.leader, f.followers, 1)
+	f.sendUnansweredWrites([]string{`withdraw {account_id: PAYER id: "us.first" amount: 700}`, `deposit {account_id: NEAR id: "us.in" amount: 2}`})
+	f.blockLinks(f.leader, f.followers, -1)
+	f.executeLines(`void_hold {account_id: NEAR hold_id: "us.hold" id: "us.void"}`, `withdraw {account_id: NEAR id: "us.cash" amount: 2}`,
+		`withdraw {account_id: PAYER id: "us.second" amount: 1000}`)
+	sources := f.loseDisks(f.listRunningNodes()...)
+	f.loss.changeIsolation(-1)
+	problems := f.restoreAndReplay(sources, func() {})
+	knownbugs.ExpectFailure(t, "restore-keeps-attempt-before-deposit", func(t require.TestingT) { require.Empty(t, problems) })
 }
