@@ -165,7 +165,9 @@ func Open(options ledger.Options, position int, restore *config.Restore) (*Point
 	if err == nil {
 		err = p.decodeMetadata(options, metadata)
 	}
-	if err != nil {
+	if errors.Is(err, history.ErrRegionAdded) && header.RestoreID != restore.GetID() {
+		return nil, nil // A later restore had fewer regions, and so has discarded it.
+	} else if err != nil {
 		return nil, err
 	}
 	if cmp.Or(int(p.state.Layout.GetShardCount()), options.InitialShardCount, options.ShardCount) != options.ShardCount {
@@ -259,6 +261,16 @@ func (p *Point) GetArchive() *archive.Cache { return p.cache }
 // GetSplitCutNumber identifies the split that has left the totals of some foreign accounts in the shard, or some of its own in another. The
 // totals of a region add up only if all its shards agree in this. It is 0 for a shard that is rebuilt from the whole history.
 func (p *Point) GetSplitCutNumber() uint64 { return p.state.SplitCut.GetNumber() }
+
+// HasUnknownRetirement reports whether the shard had a region as retired that cluster has in an earlier state of that retirement, or before it.
+func (p *Point) HasUnknownRetirement(cluster *config.Cluster) bool {
+	for region, stored := range p.state.Layout.GetLifecycles() {
+		if config.RegionState(stored.State) == config.RegionRetired && !cluster.IsRetired(region) && stored.Generation >= cluster.Regions[region].Lifecycle.Generation {
+			return true
+		}
+	}
+	return false
+}
 
 // GetArrivalCount orders the restore points of a shard.
 func (p *Point) GetArrivalCount() uint64 { return p.state.ArrivalCount }

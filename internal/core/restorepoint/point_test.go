@@ -20,30 +20,12 @@ type blockingStore struct{ *archivetest.Store }
 
 func (s blockingStore) WaitForRequests() { s.RunRound() }
 
-func uploadObject(t *testing.T, store *archivetest.Store, location archive.Location, content []byte) {
-	upload := archive.NewUpload(store, location)
-	upload.Append(content)
-	for upload.Close(); !upload.IsVerified(); {
-		require.True(t, store.RunRound())
-	}
-}
-
 func TestRestorePointOpensAfterARegionIsAdded(t *testing.T) {
-	const uploadID = 7
 	c := ledgertest.NewArchivingCluster(t)
 	ledgertest.AddDeposits(c, 100)
 	c.ArchiveHistory(ledgertest.US)
 	source, store := c.GetShard(ledgertest.US), c.Stores[ledgertest.US]
-	require.True(t, restorepoint.CanBuild(source.Ledger))
-	builder, body := restorepoint.NewBuilder(source.Ledger), []byte(nil)
-	for !builder.IsFinished() {
-		data, err := builder.RunStep()
-		require.NoError(t, err)
-		body = append(body, data...)
-	}
-	headerLocation, bodyLocation := restorepoint.GetLocations(source.GetShard(), 0, uploadID)
-	uploadObject(t, store, bodyLocation, body)
-	uploadObject(t, store, headerLocation, builder.EncodeHeader(0, uploadID, 1))
+	c.UploadRestorePoint(ledgertest.US)
 
 	options, scheduler := source.Options, new(storage.InlineScheduler)
 	options.InitialRegionCount, options.RegionCount = ledgertest.RegionCount, ledgertest.RegionCount+1

@@ -83,7 +83,8 @@ func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard in
 		case isLater && source != nil: // It follows the backup, whose configuration lacks that region.
 		case isLater:
 			return nil, fmt.Errorf("a restore point of shard %d of %s has more regions than the configuration: %w", shard, cluster.Regions[region].Name, err)
-		case err == nil && point != nil && (source == nil || source.coversRestorePoint(shard, point)):
+		// A replay of the backup finds the inherited IDs of an unknown retirement, which the restore point would hide.
+		case err == nil && point != nil && (source == nil || source.coversRestorePoint(shard, point) && !point.HasUnknownRetirement(cluster)):
 			points = append(points, point)
 		case dropIncomplete(err) != nil:
 			return nil, dropIncomplete(err)

@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/listing"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/restorepoint"
 	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/storage/archive/archivetest"
@@ -186,4 +187,28 @@ func AddDeposits(c *ArchivingCluster, count int) {
 	for range count {
 		c.RequireResult(NewDeposit(fmt.Sprintf("%064d", c.Now), 1))
 	}
+}
+
+func uploadObject(t *testing.T, store *archivetest.Store, location archive.Location, content []byte) {
+	upload := archive.NewUpload(store, location)
+	upload.Append(content)
+	for upload.Close(); !upload.IsVerified(); {
+		require.True(t, store.RunRound())
+	}
+}
+
+// UploadRestorePoint stores the present state of the shard at position 0, as a region that has never been restored does.
+func (c *ArchivingCluster) UploadRestorePoint(region int) {
+	const uploadID = 7
+	t, source, store := c.T, c.GetShard(region), c.Stores[region]
+	require.True(t, restorepoint.CanBuild(source.Ledger))
+	builder, body := restorepoint.NewBuilder(source.Ledger), []byte(nil)
+	for !builder.IsFinished() {
+		data, err := builder.RunStep()
+		require.NoError(t, err)
+		body = append(body, data...)
+	}
+	headerLocation, bodyLocation := restorepoint.GetLocations(source.GetShard(), 0, uploadID)
+	uploadObject(t, store, bodyLocation, body)
+	uploadObject(t, store, headerLocation, builder.EncodeHeader(0, uploadID, 1))
 }
