@@ -2,13 +2,14 @@
 """Checks a record of operations.py against the documentation. Usage: operations_check.py RECORD_DIRECTORY. Exits with 1 on a violation."""
 import itertools
 import math
+import re
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
 from ledger_api import Json, compute_effects, parse_nanoseconds
-from operations_check_books import check_consumers, check_exports, check_past_balances
+from operations_check_books import check_consumers, check_exports, check_feed_starts, check_past_balances
 from operations_check_writes import (
     check_closures,
     check_durability,
@@ -18,7 +19,7 @@ from operations_check_writes import (
     check_whole_transactions,
 )
 from operations_history import OperationHistory, feature_counts, is_forwarding, is_repair, load_operation_history
-from remote_check import check_answers, check_availability, check_convergence, measurements, rebuild_accounts
+from remote_check import LEDGER_ADVANCE_PATTERN, check_answers, check_availability, check_convergence, measurements, rebuild_accounts
 from remote_history import overlaps
 from rules import check_counts, require, violation_counts
 
@@ -118,6 +119,8 @@ def check_state(history: OperationHistory) -> None:
     if not history.repairs and not history.summarizable_ids:
         payment_count = sum(len(list_debited_payers(write)) if write["kind"] == "transactions"
                             else write["kind"] in ("deposits", "withdrawals", "transfers", "captures", "refunds") for write in history.confirmed)
+        # The advances of a replay and their repayments are deposits and withdrawals of which no client has a record.
+        payment_count += sum(bool(re.fullmatch(LEDGER_ADVANCE_PATTERN, change["id"])) for change in history.feed)
         require("audit_payment_count", int(audits[0]["payment_count"]) == payment_count, payment_count, audits[0])
 
 
@@ -153,7 +156,7 @@ def check_coverage(history: OperationHistory) -> None:
 
 CHECKS: list[Callable[[OperationHistory], None]] = [
     check_answers, check_outcomes, check_funds, check_reads, check_availability, check_convergence, check_transactions, check_durability, check_recovery_commands,
-    check_closures, check_repeats, check_past_balances, check_exports, check_consumers, check_state, check_statements, check_coverage]
+    check_closures, check_repeats, check_past_balances, check_exports, check_consumers, check_feed_starts, check_state, check_statements, check_coverage]
 
 
 def check_record(directory: Path) -> bool:

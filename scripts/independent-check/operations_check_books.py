@@ -166,3 +166,13 @@ def check_consumers(history: OperationHistory) -> None:
         actual = [change for change in history.collect_changes("feed_suffix", region)
                   if change["kind"] != "closure" or change["id"] not in history.replayable_ids or parse_nanoseconds(change["time"]) >= start_time]
         require("feed_from_start_time", group_by_account(actual) == group_by_account(expected), region, start_time)
+
+
+def check_feed_starts(history: OperationHistory) -> None:
+    """A start_time gets a rewind only inside a loss period, and rewind.time is between the start of that period and start_time."""
+    for call in history.calls_by_label["feed_start"]:
+        if call["status"] == 400:
+            start_time, details = parse_nanoseconds(call["start_time"]), call["response"]["details"]
+            loss_starts = [int(loss.start * 1e9) for loss in history.loss_periods if loss.start < start_time / 1e9 < loss.end]
+            require("start_rewind_needs_loss", details["cause"] == "feed_restored" and bool(loss_starts), history.loss_periods, call)
+            require("start_rewind_time", min(loss_starts, default=0) <= parse_nanoseconds(details["rewind"]["time"]) < start_time, loss_starts, call)

@@ -164,6 +164,7 @@ class MutationFinder:
         listing = self.find_read("listing", lambda call: "phase" in call and call["response"]["accounts"] and not call["response"]["next_page_token"])
         page = self.find_read("consumer", lambda call: call["partition"] == "0/3" and len(call["response"]["changes"]) > 1)
         rewinds = [call for call in history.calls_by_label["consumer"] if call["status"] == 400]
+        start_rewinds = [call for call in history.calls_by_label["feed_start"] if call["status"] == 400][-1:]
         exports = history.calls_by_label["export"]
         foreign_account = next(account for account in history.postings if not is_in_partition(account, "0/3"))
         return [
@@ -180,6 +181,9 @@ class MutationFinder:
             Mutation("final_export equal_exports", exports[-1:], "file", lambda text: text.replace(",USD,0", ",USD,1", 1)),
             Mutation("rewind_time", rewinds[-1:], "response.details.rewind.time", format_time(0)),
             Mutation("rewind_time", rewinds[-1:], "response.details.rewind.time", format_time(history.calls[-1]["end"])),
+            Mutation("start_rewind_needs_loss", start_rewinds, "start_time", format_time(history.calls[-1]["end"])),
+            Mutation("start_rewind_time", start_rewinds, "response.details.rewind.time", format_time(0)),
+            Mutation("start_rewind_time", start_rewinds, "response.details.rewind.time", format_time(history.calls[-1]["end"])),
             Mutation("invalid_cursor_rejected", rewinds[:1], "status", 503),
             Mutation("invalid_cursor_rejected", [call for call in rewinds if call["response"]["details"]["cause"] == "feed_restored"], "status", 503),
             Mutation("final_time_holds", page, "response.changes.0.time", format_time(0)),

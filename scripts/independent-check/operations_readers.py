@@ -104,7 +104,8 @@ class RegionReaders:
 
     def resolve_feed_start(self, start_time: str) -> str:
         """Returns the query of a feed from start_time, which needs a rewind if a restore may have lost writes around it."""
-        call = self.session.retry_request(self.region, f"changes?start_time={start_time}&page_size=1", label="feed_start", expected_statuses=[200, 400])
+        call = self.session.retry_request(self.region, f"changes?start_time={start_time}&page_size=1", label="feed_start", expected_statuses=[200, 400],
+                                          start_time=start_time)
         return "cursor=" + call["response"]["details"]["rewind"]["cursor"] if call["status"] == 400 else f"start_time={start_time}"
 
     def list_answered_writes(self) -> list[Json]:
