@@ -6,7 +6,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/credentials"
 )
+
+func TestBackupStoresTheLoadBalancers(t *testing.T) {
+	d := startDeployment(t, "--load-balancer", "ledger.example")
+	d.requireCLI("backup --region us archive")
+	hosts, err := credentials.ReadLoadBalancers(d.getPath("archive"))
+	require.NoError(t, err)
+	require.Equal(t, []string{"ledger.example"}, hosts)
+}
 
 func TestBackupDirectoryFollowsOneHistory(t *testing.T) {
 	cluster := startRecordingCluster(t)
