@@ -7,4 +7,4 @@
   A reader's `final_time` stays at the start of the periods until it has passed the restore, since the corrections arrive later than their time.
 - **Rejected.** Refusing such a `start_time` leaves a reader from the beginning with wrong balances at the end of a day in that interval. One date for all corrections is wrong between two separate periods.
 - **Cost.** Eight bytes per correction. Only a restore writes them, and it raises the cluster to version 7. The corrections of earlier releases keep their time.
-- **Test.** `TestFeedCorrectsASummaryAtTheEndOfItsPeriod`.
+- **Tests.** `TestFeedCorrectsASummaryAtTheEndOfItsPeriod` and `TestFinalTimeStaysBeforeASummaryUntilTheReaderHasPassedItsRestore`.

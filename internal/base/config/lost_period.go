@@ -39,6 +39,8 @@ type LostPeriod struct {
 	UnchangedUntil uint64 `json:"unchanged_until,string,omitempty"`
 	// AppliedUntil is, from version.V6, a timestamp up to which the region had applied the postings of all regions before the period.
 	AppliedUntil uint64 `json:"applied_until,string,omitempty"`
+	// SummarizedUntil is, from version.V7, the end of the last period that the restore has summarized, or 0. Those periods follow UnchangedUntil.
+	SummarizedUntil uint64 `json:"summarized_until,string,omitempty"`
 }
 
 // AddLostPeriod modifies a result of NewSuccessor: it records the period of the restore of region at restoreTime.
@@ -51,13 +53,16 @@ func (c *Cluster) AddLostPeriod(region int, period LostPeriod, restoreTime time.
 	}
 }
 
-// FindLossStart returns the earliest start of the lost periods that strictly contain timestamp. A restore has changed the balances at such a time.
+// FindLossStart returns the earliest start of the lost or summarized periods that strictly contain timestamp. A restore has changed the balances at such a time.
 func (c *Cluster) FindLossStart(timestamp uint64) (start uint64, found bool) {
 	start = timestamp
 	for region := range c.Regions {
 		for _, period := range c.Regions[region].Restore.LostPeriods {
 			if after := max(period.After, period.UnchangedUntil); after < timestamp && timestamp < period.Until {
 				start = min(start, after)
+			}
+			if timestamp < period.SummarizedUntil {
+				start = min(start, period.UnchangedUntil)
 			}
 		}
 	}

@@ -92,6 +92,8 @@ type ReplacementStart struct {
 	Offset uint64
 	// After is the origin's own component of the last marker before Offset. Every replaced posting is later.
 	After cut.Timestamp
+	// Until is the timestamp of the replacement's last posting.
+	Until cut.Timestamp
 	// UnknownAdvanceBound is the result of rebuild.Gap.GetUnknownAdvanceBound.
 	UnknownAdvanceBound cut.Timestamp
 	// DigestPosting is that of rebuild.Gap.
@@ -322,11 +324,25 @@ func (g *Gatherer) fillGap(copies []StreamCopy) error {
 	if err != nil {
 		return err
 	}
+	until, err := findLastPostingTimestamp(replacement)
+	if err != nil {
+		return err
+	}
 	gathered := &g.shards[nearest.Shard]
 	gathered.ReplacementStarts = append(gathered.ReplacementStarts, ReplacementStart{
-		nearest.Origin, streams[nearest.Origin].End.Offset, streams[nearest.Origin].Marker.Vector[nearest.Origin], gap.GetUnknownAdvanceBound(), gap.DigestPosting,
+		nearest.Origin, streams[nearest.Origin].End.Offset, streams[nearest.Origin].Marker.Vector[nearest.Origin], until, gap.GetUnknownAdvanceBound(), gap.DigestPosting,
 	})
 	return g.Archive.appendRecords(nearest.Shard, nearest.Origin, replacement)
+}
+
+func findLastPostingTimestamp(records []byte) (timestamp cut.Timestamp, _ error) {
+	err := stream.VisitRecords(records, func(payload []byte) error {
+		if !postings.IsMarker(payload) && !postings.IsPadding(payload) {
+			timestamp = max(timestamp, postings.GetTimestamp(payload))
+		}
+		return nil
+	})
+	return timestamp, err
 }
 
 func (a *Archive) appendRecords(shard, origin int, records []byte) error {

@@ -227,7 +227,7 @@ func (p *Planner) getLostPeriod(region int, stopTime time.Time) config.LostPerio
 	}
 	for _, shard := range p.shards {
 		for _, start := range shard.ReplacementStarts {
-			period.UnchangedUntil = min(period.UnchangedUntil, start.After)
+			period.UnchangedUntil, period.SummarizedUntil = min(period.UnchangedUntil, start.After), max(period.SummarizedUntil, start.Until)
 		}
 	}
 	// The streams continue the restore points in use, which a repetition of this restore needs again.

@@ -93,3 +93,36 @@ func TestFeedFromATimeInALostPeriodStartsWithARewind(t *testing.T) {
 		require.NoError(t, converter.ConvertListChanges(&pb.ListChangesRequest{StartTime: timestamppb.New(start)}, new(wire.Request)))
 	}
 }
+
+// An export at cutOff has the first deposit. A reader that starts there after the restore would add the summary, which includes it too.
+func TestFeedFromATimeInASummarizedPeriodStartsWithARewind(t *testing.T) {
+	t.Parallel()
+	f := startPartialSummaryFixture(t)
+	backlog := f.depositBacklog()
+	cutOff := time.Unix(0, int64(backlog[0].answer.Timestamp))
+	f.summarizeAndRestore()
+	f.runFor(5 * time.Second)
+	for _, region := range f.regions {
+		convertStart := func(timestamp time.Time) error {
+			return region.converter.ConvertListChanges(&pb.ListChangesRequest{StartTime: timestamppb.New(timestamp.Add(1))}, new(wire.Request))
+		}
+		rewind := pb.FindErrorDetails(convertStart(cutOff)).GetRewind()
+		require.NotNil(t, rewind)
+		require.True(t, rewind.Time.AsTime().Before(cutOff))
+		require.NoError(t, convertStart(rewind.Time.AsTime()))
+	}
+}
+
+// The restore's corrections are dated inside the summarized period, but can follow any posting before the end of the lost period.
+func TestFinalTimeStaysBeforeASummaryUntilTheReaderHasPassedItsRestore(t *testing.T) {
+	t.Parallel()
+	f := startPartialSummaryFixture(t)
+	f.depositBacklog()
+	f.summarizeAndRestore()
+	f.runFor(5 * time.Second)
+	period := f.cluster.Regions[regionUS].Restore.LostPeriods[0]
+	for timestamp, expected := range map[uint64]uint64{period.Until - 1: period.UnchangedUntil, period.Until: period.Until} {
+		page := f.regions[regionUS].converter.RenderChanges(new(wire.Request), &wire.Response{Feed: &wire.FeedPage{FinalTimestamp: timestamp}})
+		require.EqualValues(t, expected, page.FinalTime.AsTime().UnixNano())
+	}
+}
