@@ -14,5 +14,5 @@ This also covers `matched-retry-changes-outcome` and `matched-answer-omits-own-e
   Name digests omit match records: no client knows their timestamps, so no replay could remove them, and the region would stay restricted.
 - **Rejected.** A lookup does not follow the record, since a refund without the option would then be decided under two prefixes. A 409 for a retry without the option would say that a confirmed write was not executed.
 - **Cost.** One posting of the size of a refusal for each matched ID. One more local commit for a follow-up or transaction that changes its prefix. A request with the prefix of an unreachable region gets 503, even where a copy is at hand.
-- **Left.** `two_regions` waits for the write, not for the match record. If the record's region is lost without a replay, the retry is matched anew to a surviving copy, which is another one only if copies have crossed.
+- **Followed by** [match-cycle-never-ends](match-cycle-never-ends.md) and [durable-match-is-lost](durable-match-is-lost.md).
 - **Tests.** `match_test.go` in the simulator. Its random traffic now retries a request in every region, and the checker requires one answer per ID. It catches the planted bugs `any_region_selects_prefix` and `match_is_not_recorded`.

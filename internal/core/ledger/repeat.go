@@ -48,6 +48,7 @@ func (l *Ledger) postMatch(write *Write, result Result) error {
 	l.clock++
 	record := write.Posting
 	record.Timestamp, record.Account, record.Derived, record.Refusal, record.MatchedRegion = l.clock, 0, nil, postings.RefusalMatched, result.MatchedRegion
+	result.Timestamp = record.Timestamp
 	return cmp.Or(l.AppendPosting(&record), l.addResult(result))
 }
 
@@ -63,7 +64,7 @@ func (l *Ledger) answerFromMatch(write *Write, first *postings.Record) (bool, er
 		// The leader has found a cycle through first. Any other record is newer than that cycle, and stays.
 		return true, l.postMatch(write, Result{Outcome: Matched, MatchedRegion: ownRegion})
 	default:
-		return true, l.addResult(Result{Outcome: Matched, MatchedRegion: first.MatchedRegion})
+		return true, l.addResult(Result{Outcome: Matched, MatchedRegion: first.MatchedRegion, Timestamp: first.Timestamp})
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/legs"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/router"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -43,7 +44,7 @@ type durableReply struct {
 //
 // A write must list in operation.ResolvedPayees every other shard on which it posts, with the timestamp of response.
 func (l *Leader) withholdUntilReplicated(operation *call.Operation, response *wire.Response) bool {
-	if !operation.Terms.GetNeedsTwoRegions() || response.Code != wire.Code_OK || response.ReplicatedRegionMask != 0 {
+	if !operation.Terms.GetNeedsTwoRegions() || response.Code != wire.Code_OK || response.ReplicatedRegionMask != 0 && len(operation.UncoveredMatches) == 0 {
 		return false
 	}
 	key := callKey{operation.Caller, operation.CallID}
@@ -71,7 +72,11 @@ func (l *Leader) withholdUntilReplicated(operation *call.Operation, response *wi
 		envelope.Replies = append(envelope.Replies, l.outbox.NewReply(operation.CallID, nil))
 	}
 	l.turn.Counters["durability_waits"]++
-	pending.coverRecordedParts()
+	if response.ReplicatedRegionMask == 0 {
+		pending.coverRecordedParts()
+	} else { // The region that has decided the write has waited for it.
+		pending.coverMatches()
+	}
 	return true
 }
 
@@ -111,10 +116,7 @@ func (d *durableReply) queryShards(candidateMask uint32) {
 		d.failAtTimeout(nil)
 		return
 	}
-	request := &wire.Request{Operation: wire.Operation_AWAIT_COVERAGE, Terms: &wire.Terms{CoverageQuery: &wire.CoverageQuery{
-		Origin: d.response.Origin, Timestamp: d.response.Timestamp, CandidateMask: candidateMask,
-		WaitMs: uint32(min(maxCoverageWait, d.endTime-l.turn.Now).Milliseconds()) + 1,
-	}}}
+	request := d.newCoverageQuery(d.response.Origin, d.response.Timestamp, candidateMask)
 	l.callAll(d.operation, d.shards, slices.Repeat([]*wire.Request{request}, len(d.shards)), func(answers []*wire.Response) {
 		commonMask, ownMask := uint32(anyRegionMask), answers[0].ReplicatedRegionMask
 		for _, answer := range answers {
@@ -123,7 +125,7 @@ func (d *durableReply) queryShards(candidateMask uint32) {
 		switch {
 		case commonMask != 0:
 			d.response.ReplicatedRegionMask = commonMask | 1<<d.response.Origin
-			d.sendReply(d.response)
+			d.coverMatches()
 		case candidateMask == anyRegionMask && ownMask != 0: // The shards may have heard from different regions first.
 			d.queryShards(ownMask & -ownMask)
 		default:
@@ -132,9 +134,40 @@ func (d *durableReply) queryShards(candidateMask uint32) {
 	}, d.failAtTimeout)
 }
 
+// coverMatches follows queryShards. Without the match records that the request has followed, its retry could name another copy.
+func (d *durableReply) coverMatches() {
+	l, operation := d.leader, d.operation
+	switch {
+	case len(operation.UncoveredMatches) == 0:
+		d.sendReply(d.response)
+	case l.turn.Now >= d.endTime:
+		d.failAtTimeout(nil)
+	default:
+		match := operation.UncoveredMatches[0]
+		request := d.newCoverageQuery(uint32(match.Origin), match.Timestamp, anyRegionMask)
+		l.callAll(operation, []int{l.shard}, []*wire.Request{request}, func(answers []*wire.Response) {
+			if answers[0].ReplicatedRegionMask != 0 {
+				operation.UncoveredMatches = operation.UncoveredMatches[1:]
+			}
+			d.coverMatches()
+		}, d.failAtTimeout)
+	}
+}
+
+func (d *durableReply) newCoverageQuery(origin uint32, timestamp cut.Timestamp, candidateMask uint32) *wire.Request {
+	return &wire.Request{Operation: wire.Operation_AWAIT_COVERAGE, Terms: &wire.Terms{CoverageQuery: &wire.CoverageQuery{
+		Origin: origin, Timestamp: timestamp, CandidateMask: candidateMask,
+		WaitMs: uint32(min(maxCoverageWait, d.endTime-d.leader.turn.Now).Milliseconds()) + 1,
+	}}}
+}
+
 func (d *durableReply) failAtTimeout(*wire.Response) {
 	d.leader.turn.Counters["durability_timeouts"]++
-	d.sendFailure("no second region has acknowledged it yet")
+	if d.response.ReplicatedRegionMask == 0 {
+		d.sendFailure("no second region has acknowledged it yet")
+	} else {
+		d.sendFailure("no second region has acknowledged the request's match with it yet")
+	}
 }
 
 func (d *durableReply) sendFailure(cause string) {

@@ -8,6 +8,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
@@ -34,7 +35,7 @@ func (l *Leader) finishMatchedWrite(operation *call.Operation, result *ledger.Re
 	if operation.Replay != nil {
 		l.reply(operation, &wire.Response{ReplayOutcome: result.Replay})
 	} else {
-		l.followMatch(operation, int(result.MatchedRegion))
+		l.followMatch(operation, int(result.MatchedRegion), result.Timestamp)
 	}
 }
 
@@ -58,12 +59,12 @@ func (l *Leader) describeMatch(operation *call.Operation, record *postings.Recor
 	case int(record.MatchedRegion) == l.turn.GetPrefixRegion(operation.PaymentId):
 		return nil
 	default:
-		return &wire.Response{Reason: postings.RefusalMatched, Origin: uint32(record.MatchedRegion)}
+		return &wire.Response{Reason: postings.RefusalMatched, Origin: uint32(record.MatchedRegion), Timestamp: record.Timestamp}
 	}
 }
 
-// followMatch serves a write whose ID leads to the prefix of region.
-func (l *Leader) followMatch(operation *call.Operation, region int) {
+// followMatch serves a write whose ID leads to the prefix of region. timestamp is that of the match record, or 0 below version.V7.
+func (l *Leader) followMatch(operation *call.Operation, region int, timestamp cut.Timestamp) {
 	ownRegion, chain := l.turn.GetPrefixRegion(operation.PaymentId), operation.Terms.GetMatchChain()
 	cycleStart := bytes.LastIndexByte(chain, byte(ownRegion))
 	// If the chain has left ownRegion for another prefix than region, the record has changed since.
@@ -77,6 +78,9 @@ func (l *Leader) followMatch(operation *call.Operation, region int) {
 			request.Terms.MatchChain = append(request.Terms.MatchChain, byte(ownRegion))
 		} else {
 			request.Terms.MatchChain = nil
+		}
+		if region != ownRegion && timestamp != 0 && request.Terms.NeedsTwoRegions {
+			operation.UncoveredMatches = append(operation.UncoveredMatches, call.MatchPosition{Origin: l.turn.GetOwner(operation.PaymentId), Timestamp: timestamp})
 		}
 		l.serveWithPrefix(operation, request, region)
 	case l.turn.GetOwner(operation.PaymentId) != l.turn.Region:

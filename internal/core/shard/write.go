@@ -381,7 +381,7 @@ func (l *Leader) replyWithOutcome(operation *call.Operation, response *wire.Resp
 	case response.Code != wire.Code_OK:
 		l.reply(operation, response)
 	case response.Reason == postings.RefusalMatched:
-		l.followMatch(operation, int(response.Origin))
+		l.followMatch(operation, int(response.Origin), response.Timestamp)
 	case int(response.Origin) != l.turn.Region:
 		l.replyAfterCut(operation, response)
 	case !l.replyAfterDecider(operation, response):

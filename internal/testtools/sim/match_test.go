@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -167,6 +168,24 @@ func TestHoldThatCrossesItsReversalBesideARefusedCopyIsListed(t *testing.T) {
 	for region := range f.regions {
 		require.Equal(t, []string{"us.auth eu.auth hold_closed"}, f.listDuplicates(region))
 	}
+}
+
+func TestDurableRepeatWaitsForItsMatchRecord(t *testing.T) {
+	f := startRetirementFixture(t)
+	for _, text := range []string{schemeDeposit, schemeHold, schemeVoid} {
+		expectedID := f.executeMessage(regionUS, text).GetWrite().GetId()
+		f.runFor(time.Second)
+		f.changeIsolationOfEU(1)
+		durable := strings.Replace(text, "}", " durability: two_regions}", 1)
+		for range 2 { // The retry finds the record.
+			require.Equal(t, pb.ErrorCause_not_replicated, f.executeMessage(regionEU, durable).GetError().GetDetails().GetCause(), text)
+		}
+		f.requireAnswer(regionEU, text, expectedID)
+		f.changeIsolationOfEU(-1)
+		require.GreaterOrEqual(t, len(f.requireAnswer(regionEU, durable, expectedID).GetReplicatedRegions()), 2)
+	}
+	// The region of the hold decides a new follow-up, and waits only for that.
+	f.requireAnswer(regionEU, `capture_hold {account_id: "sa.a" id: "@.bill" hold_id: "@.auth" amount: 1 durability: two_regions}`, "us.bill hold_closed")
 }
 
 func TestReplayRestoresAMatch(t *testing.T) {

@@ -35,7 +35,8 @@ func archiveWithoutForeignKeys(t *testing.T) *ArchivingCluster {
 
 func requireMatchesOfEU(c *ArchivingCluster) {
 	for _, name := range []string{"rrn-0", "rrn-2099"} {
-		require.Equal(c.T, ledger.Result{Outcome: ledger.Matched, MatchedRegion: EU}, c.RequireResult(newRepeat(name)))
+		result := c.RequireResult(newRepeat(name))
+		require.Equal(c.T, ledger.Result{Outcome: ledger.Matched, MatchedRegion: EU, Timestamp: result.Timestamp}, result)
 	}
 	result := c.RequireResult(newRepeat("new"))
 	require.True(c.T, result.IsConfirmed())

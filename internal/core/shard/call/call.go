@@ -20,6 +20,12 @@ type Caller struct {
 	Region   int
 }
 
+// MatchPosition identifies a match record in the shard's stream of Origin.
+type MatchPosition struct {
+	Origin    int
+	Timestamp uint64
+}
+
 // Operation is a call that a shard's leader is serving. Once its deadline has passed it is dropped without a reply,
 // since the caller's router has reported the timeout.
 type Operation struct {
@@ -39,6 +45,8 @@ type Operation struct {
 	ProposesMatch bool
 	// ReplacedRegion is that of ledger.Write.
 	MatchedRegion, ReplacedRegion uint8
+	// UncoveredMatches has the match records that a write with durability two_regions has followed, until a second region covers them.
+	UncoveredMatches []MatchPosition
 	// WaitedMs is that of the wire.Call.
 	WaitedMs uint32
 
