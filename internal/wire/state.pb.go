@@ -586,6 +586,8 @@ type LedgerState struct {
 	WideArrivalCount uint64 `protobuf:"varint,61,opt,name=wide_arrival_count,json=wideArrivalCount,proto3" json:"wide_arrival_count,omitempty"`
 	// Cluster version 6.
 	Reservations []*StoredReservation `protobuf:"bytes,90,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	// Cluster version 7.
+	Loans []*StoredLoan `protobuf:"bytes,91,rep,name=loans,proto3" json:"loans,omitempty"`
 	// Set while the shard is paused for a split.
 	PendingSplit *PendingSplit `protobuf:"bytes,200,opt,name=pending_split,json=pendingSplit,proto3" json:"pending_split,omitempty"`
 	// The applied cut at the shard's last split. It is absent if the totals count exactly the shard's own accounts.
@@ -755,6 +757,13 @@ func (x *LedgerState) GetWideArrivalCount() uint64 {
 func (x *LedgerState) GetReservations() []*StoredReservation {
 	if x != nil {
 		return x.Reservations
+	}
+	return nil
+}
+
+func (x *LedgerState) GetLoans() []*StoredLoan {
+	if x != nil {
+		return x.Loans
 	}
 	return nil
 }
@@ -1255,6 +1264,84 @@ func (x *StoredReservation) GetLatestTimestamp() uint64 {
 	return 0
 }
 
+// StoredLoan is what a transaction may have borrowed for an account. It mirrors borrow.transactionLoan.
+type StoredLoan struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Account   uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	PaymentId string                 `protobuf:"bytes,2,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
+	// By region. It is empty in the command that removes the loan.
+	PeakShares      []int64 `protobuf:"varint,3,rep,packed,name=peak_shares,json=peakShares,proto3" json:"peak_shares,omitempty"`
+	RequestedAmount int64   `protobuf:"varint,4,opt,name=requested_amount,json=requestedAmount,proto3" json:"requested_amount,omitempty"`
+	ReservedAmount  int64   `protobuf:"varint,5,opt,name=reserved_amount,json=reservedAmount,proto3" json:"reserved_amount,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StoredLoan) Reset() {
+	*x = StoredLoan{}
+	mi := &file_internal_wire_state_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredLoan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredLoan) ProtoMessage() {}
+
+func (x *StoredLoan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredLoan.ProtoReflect.Descriptor instead.
+func (*StoredLoan) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StoredLoan) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *StoredLoan) GetPaymentId() string {
+	if x != nil {
+		return x.PaymentId
+	}
+	return ""
+}
+
+func (x *StoredLoan) GetPeakShares() []int64 {
+	if x != nil {
+		return x.PeakShares
+	}
+	return nil
+}
+
+func (x *StoredLoan) GetRequestedAmount() int64 {
+	if x != nil {
+		return x.RequestedAmount
+	}
+	return 0
+}
+
+func (x *StoredLoan) GetReservedAmount() int64 {
+	if x != nil {
+		return x.ReservedAmount
+	}
+	return 0
+}
+
 // Layout is the shards and regions that a shard's replicated state covers. Both are numbered from 0, and their counts only rise.
 type Layout struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1271,7 +1358,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1370,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1383,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Layout) GetShardCount() uint32 {
@@ -1348,7 +1435,7 @@ type RegionLifecycle struct {
 
 func (x *RegionLifecycle) Reset() {
 	*x = RegionLifecycle{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1447,7 @@ func (x *RegionLifecycle) String() string {
 func (*RegionLifecycle) ProtoMessage() {}
 
 func (x *RegionLifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1460,7 @@ func (x *RegionLifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLifecycle.ProtoReflect.Descriptor instead.
 func (*RegionLifecycle) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RegionLifecycle) GetState() uint32 {
@@ -1434,7 +1521,7 @@ type ArchiveState struct {
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1533,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1546,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ArchiveState) GetSealed() []*Segment {
@@ -1535,7 +1622,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1634,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1647,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Segment) GetLogEnds() []uint64 {
@@ -1609,7 +1696,7 @@ type SegmentObjects struct {
 
 func (x *SegmentObjects) Reset() {
 	*x = SegmentObjects{}
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1708,7 @@ func (x *SegmentObjects) String() string {
 func (*SegmentObjects) ProtoMessage() {}
 
 func (x *SegmentObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1721,7 @@ func (x *SegmentObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentObjects.ProtoReflect.Descriptor instead.
 func (*SegmentObjects) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SegmentObjects) GetShard() uint32 {
@@ -1698,7 +1785,7 @@ type FreezeChange struct {
 
 func (x *FreezeChange) Reset() {
 	*x = FreezeChange{}
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1797,7 @@ func (x *FreezeChange) String() string {
 func (*FreezeChange) ProtoMessage() {}
 
 func (x *FreezeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1810,7 @@ func (x *FreezeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeChange.ProtoReflect.Descriptor instead.
 func (*FreezeChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FreezeChange) GetAccount() uint32 {
@@ -1766,7 +1853,7 @@ type LocalBase struct {
 
 func (x *LocalBase) Reset() {
 	*x = LocalBase{}
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1865,7 @@ func (x *LocalBase) String() string {
 func (*LocalBase) ProtoMessage() {}
 
 func (x *LocalBase) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1878,7 @@ func (x *LocalBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalBase.ProtoReflect.Descriptor instead.
 func (*LocalBase) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LocalBase) GetDeletedSegmentCount() uint64 {
@@ -1830,7 +1917,7 @@ type ReplayState struct {
 
 func (x *ReplayState) Reset() {
 	*x = ReplayState{}
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1929,7 @@ func (x *ReplayState) String() string {
 func (*ReplayState) ProtoMessage() {}
 
 func (x *ReplayState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1942,7 @@ func (x *ReplayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayState.ProtoReflect.Descriptor instead.
 func (*ReplayState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplayState) GetRestoreTime() uint64 {
@@ -1898,7 +1985,7 @@ type ReconstructedDebit struct {
 
 func (x *ReconstructedDebit) Reset() {
 	*x = ReconstructedDebit{}
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1997,7 @@ func (x *ReconstructedDebit) String() string {
 func (*ReconstructedDebit) ProtoMessage() {}
 
 func (x *ReconstructedDebit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2010,7 @@ func (x *ReconstructedDebit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconstructedDebit.ProtoReflect.Descriptor instead.
 func (*ReconstructedDebit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReconstructedDebit) GetAccount() uint32 {
@@ -1965,7 +2052,7 @@ type SummarizedPeriod struct {
 
 func (x *SummarizedPeriod) Reset() {
 	*x = SummarizedPeriod{}
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2064,7 @@ func (x *SummarizedPeriod) String() string {
 func (*SummarizedPeriod) ProtoMessage() {}
 
 func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2077,7 @@ func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizedPeriod.ProtoReflect.Descriptor instead.
 func (*SummarizedPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SummarizedPeriod) GetAfter() uint64 {
@@ -2039,7 +2126,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2138,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2151,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Debt) GetAccount() uint32 {
@@ -2094,7 +2181,7 @@ type ExpiryClock struct {
 
 func (x *ExpiryClock) Reset() {
 	*x = ExpiryClock{}
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2193,7 @@ func (x *ExpiryClock) String() string {
 func (*ExpiryClock) ProtoMessage() {}
 
 func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2206,7 @@ func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryClock.ProtoReflect.Descriptor instead.
 func (*ExpiryClock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExpiryClock) GetTime() uint64 {
@@ -2157,7 +2244,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2256,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2269,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Postponement) GetStartOffset() uint64 {
@@ -2241,7 +2328,7 @@ type OriginState struct {
 
 func (x *OriginState) Reset() {
 	*x = OriginState{}
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2340,7 @@ func (x *OriginState) String() string {
 func (*OriginState) ProtoMessage() {}
 
 func (x *OriginState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2353,7 @@ func (x *OriginState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginState.ProtoReflect.Descriptor instead.
 func (*OriginState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OriginState) GetEnd() *Cursor {
@@ -2380,7 +2467,7 @@ type OffsetBound struct {
 
 func (x *OffsetBound) Reset() {
 	*x = OffsetBound{}
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2479,7 @@ func (x *OffsetBound) String() string {
 func (*OffsetBound) ProtoMessage() {}
 
 func (x *OffsetBound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2492,7 @@ func (x *OffsetBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetBound.ProtoReflect.Descriptor instead.
 func (*OffsetBound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OffsetBound) GetOffset() uint64 {
@@ -2446,7 +2533,7 @@ type NettedRange struct {
 
 func (x *NettedRange) Reset() {
 	*x = NettedRange{}
-	mi := &file_internal_wire_state_proto_msgTypes[29]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2545,7 @@ func (x *NettedRange) String() string {
 func (*NettedRange) ProtoMessage() {}
 
 func (x *NettedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[29]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2558,7 @@ func (x *NettedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NettedRange.ProtoReflect.Descriptor instead.
 func (*NettedRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NettedRange) GetStart() *Cursor {
@@ -2531,7 +2618,7 @@ type StagedNetChange struct {
 
 func (x *StagedNetChange) Reset() {
 	*x = StagedNetChange{}
-	mi := &file_internal_wire_state_proto_msgTypes[30]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2630,7 @@ func (x *StagedNetChange) String() string {
 func (*StagedNetChange) ProtoMessage() {}
 
 func (x *StagedNetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[30]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2643,7 @@ func (x *StagedNetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChange.ProtoReflect.Descriptor instead.
 func (*StagedNetChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StagedNetChange) GetSource() uint32 {
@@ -2618,7 +2705,7 @@ type CreditStreamState struct {
 
 func (x *CreditStreamState) Reset() {
 	*x = CreditStreamState{}
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2717,7 @@ func (x *CreditStreamState) String() string {
 func (*CreditStreamState) ProtoMessage() {}
 
 func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2730,7 @@ func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditStreamState.ProtoReflect.Descriptor instead.
 func (*CreditStreamState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreditStreamState) GetShard() uint32 {
@@ -2698,7 +2785,7 @@ type WatchedKeys struct {
 
 func (x *WatchedKeys) Reset() {
 	*x = WatchedKeys{}
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2797,7 @@ func (x *WatchedKeys) String() string {
 func (*WatchedKeys) ProtoMessage() {}
 
 func (x *WatchedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2810,7 @@ func (x *WatchedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchedKeys.ProtoReflect.Descriptor instead.
 func (*WatchedKeys) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchedKeys) GetKeys() []uint32 {
@@ -2744,7 +2831,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2843,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2856,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -2815,7 +2902,7 @@ type LedgerFiles struct {
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2914,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2927,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -2924,7 +3011,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[35]
+	mi := &file_internal_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3023,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[35]
+	mi := &file_internal_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3036,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -2990,7 +3077,7 @@ type AccountImage struct {
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[36]
+	mi := &file_internal_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3089,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[36]
+	mi := &file_internal_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3102,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -3068,7 +3155,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[37]
+	mi := &file_internal_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3167,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[37]
+	mi := &file_internal_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3180,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -3159,7 +3246,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[38]
+	mi := &file_internal_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3258,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[38]
+	mi := &file_internal_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3271,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -3306,7 +3393,7 @@ type WitnessedStarts struct {
 
 func (x *WitnessedStarts) Reset() {
 	*x = WitnessedStarts{}
-	mi := &file_internal_wire_state_proto_msgTypes[39]
+	mi := &file_internal_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3405,7 @@ func (x *WitnessedStarts) String() string {
 func (*WitnessedStarts) ProtoMessage() {}
 
 func (x *WitnessedStarts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[39]
+	mi := &file_internal_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3418,7 @@ func (x *WitnessedStarts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedStarts.ProtoReflect.Descriptor instead.
 func (*WitnessedStarts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WitnessedStarts) GetWitness() uint32 {
@@ -3368,7 +3455,7 @@ type StoredRollbackNotice struct {
 
 func (x *StoredRollbackNotice) Reset() {
 	*x = StoredRollbackNotice{}
-	mi := &file_internal_wire_state_proto_msgTypes[40]
+	mi := &file_internal_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3467,7 @@ func (x *StoredRollbackNotice) String() string {
 func (*StoredRollbackNotice) ProtoMessage() {}
 
 func (x *StoredRollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[40]
+	mi := &file_internal_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3480,7 @@ func (x *StoredRollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRollbackNotice.ProtoReflect.Descriptor instead.
 func (*StoredRollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StoredRollbackNotice) GetNode() uint32 {
@@ -3431,7 +3518,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_internal_wire_state_proto_msgTypes[41]
+	mi := &file_internal_wire_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3530,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[41]
+	mi := &file_internal_wire_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3543,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Exposure) GetDiskEnd() *DiskPosition {
@@ -3491,7 +3578,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_internal_wire_state_proto_msgTypes[42]
+	mi := &file_internal_wire_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3590,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[42]
+	mi := &file_internal_wire_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3603,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Quarantine) GetShard() uint32 {
@@ -3550,7 +3637,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[43]
+	mi := &file_internal_wire_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3649,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[43]
+	mi := &file_internal_wire_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3662,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -3623,7 +3710,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[44]
+	mi := &file_internal_wire_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3722,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[44]
+	mi := &file_internal_wire_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3735,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -3668,7 +3755,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[45]
+	mi := &file_internal_wire_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3767,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[45]
+	mi := &file_internal_wire_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3780,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -3721,7 +3808,7 @@ type SplitDecision struct {
 
 func (x *SplitDecision) Reset() {
 	*x = SplitDecision{}
-	mi := &file_internal_wire_state_proto_msgTypes[46]
+	mi := &file_internal_wire_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3820,7 @@ func (x *SplitDecision) String() string {
 func (*SplitDecision) ProtoMessage() {}
 
 func (x *SplitDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[46]
+	mi := &file_internal_wire_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3833,7 @@ func (x *SplitDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitDecision.ProtoReflect.Descriptor instead.
 func (*SplitDecision) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{46}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SplitDecision) GetCutNumber() uint64 {
@@ -3776,7 +3863,7 @@ type PendingSplit struct {
 
 func (x *PendingSplit) Reset() {
 	*x = PendingSplit{}
-	mi := &file_internal_wire_state_proto_msgTypes[47]
+	mi := &file_internal_wire_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3875,7 @@ func (x *PendingSplit) String() string {
 func (*PendingSplit) ProtoMessage() {}
 
 func (x *PendingSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[47]
+	mi := &file_internal_wire_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3888,7 @@ func (x *PendingSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
 func (*PendingSplit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{47}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PendingSplit) GetChildVoters() []uint64 {
@@ -3872,7 +3959,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\fR\x06region\x12*\n" +
-	"\x11shard_group_count\x18\x14 \x01(\rR\x0fshardGroupCount\"\x93\b\n" +
+	"\x11shard_group_count\x18\x14 \x01(\rR\x0fshardGroupCount\"\xc4\b\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -3893,7 +3980,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x0etime_mark_lags\x183 \x03(\x04R\ftimeMarkLags\x12-\n" +
 	"\x06layout\x18< \x01(\v2\x15.escrowdb.wire.LayoutR\x06layout\x12,\n" +
 	"\x12wide_arrival_count\x18= \x01(\x04R\x10wideArrivalCount\x12D\n" +
-	"\freservations\x18Z \x03(\v2 .escrowdb.wire.StoredReservationR\freservations\x12A\n" +
+	"\freservations\x18Z \x03(\v2 .escrowdb.wire.StoredReservationR\freservations\x12/\n" +
+	"\x05loans\x18[ \x03(\v2\x19.escrowdb.wire.StoredLoanR\x05loans\x12A\n" +
 	"\rpending_split\x18\xc8\x01 \x01(\v2\x1b.escrowdb.wire.PendingSplitR\fpendingSplit\x120\n" +
 	"\tsplit_cut\x18\xc9\x01 \x01(\v2\x12.escrowdb.wire.CutR\bsplitCut\x12-\n" +
 	"\x04seed\x18\xd2\x01 \x01(\v2\x18.escrowdb.wire.SeedStateR\x04seed\"w\n" +
@@ -3937,7 +4025,16 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x12rights_unreachable\x18\x06 \x01(\bR\x11rightsUnreachable\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\x123\n" +
 	"\x15restriction_timestamp\x18\b \x01(\x06R\x14restrictionTimestamp\x12)\n" +
-	"\x10latest_timestamp\x18\t \x01(\x06R\x0flatestTimestamp\"\xee\x01\n" +
+	"\x10latest_timestamp\x18\t \x01(\x06R\x0flatestTimestamp\"\xba\x01\n" +
+	"\n" +
+	"StoredLoan\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x1d\n" +
+	"\n" +
+	"payment_id\x18\x02 \x01(\tR\tpaymentId\x12\x1f\n" +
+	"\vpeak_shares\x18\x03 \x03(\x03R\n" +
+	"peakShares\x12)\n" +
+	"\x10requested_amount\x18\x04 \x01(\x03R\x0frequestedAmount\x12'\n" +
+	"\x0freserved_amount\x18\x05 \x01(\x03R\x0ereservedAmount\"\xee\x01\n" +
 	"\x06Layout\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12!\n" +
@@ -4164,7 +4261,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),               // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),                  // 1: escrowdb.wire.Cut
@@ -4180,113 +4277,115 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*SeedRequest)(nil),          // 11: escrowdb.wire.SeedRequest
 	(*SeedPage)(nil),             // 12: escrowdb.wire.SeedPage
 	(*StoredReservation)(nil),    // 13: escrowdb.wire.StoredReservation
-	(*Layout)(nil),               // 14: escrowdb.wire.Layout
-	(*RegionLifecycle)(nil),      // 15: escrowdb.wire.RegionLifecycle
-	(*ArchiveState)(nil),         // 16: escrowdb.wire.ArchiveState
-	(*Segment)(nil),              // 17: escrowdb.wire.Segment
-	(*SegmentObjects)(nil),       // 18: escrowdb.wire.SegmentObjects
-	(*FreezeChange)(nil),         // 19: escrowdb.wire.FreezeChange
-	(*LocalBase)(nil),            // 20: escrowdb.wire.LocalBase
-	(*ReplayState)(nil),          // 21: escrowdb.wire.ReplayState
-	(*ReconstructedDebit)(nil),   // 22: escrowdb.wire.ReconstructedDebit
-	(*SummarizedPeriod)(nil),     // 23: escrowdb.wire.SummarizedPeriod
-	(*Debt)(nil),                 // 24: escrowdb.wire.Debt
-	(*ExpiryClock)(nil),          // 25: escrowdb.wire.ExpiryClock
-	(*Postponement)(nil),         // 26: escrowdb.wire.Postponement
-	(*OriginState)(nil),          // 27: escrowdb.wire.OriginState
-	(*OffsetBound)(nil),          // 28: escrowdb.wire.OffsetBound
-	(*NettedRange)(nil),          // 29: escrowdb.wire.NettedRange
-	(*StagedNetChange)(nil),      // 30: escrowdb.wire.StagedNetChange
-	(*CreditStreamState)(nil),    // 31: escrowdb.wire.CreditStreamState
-	(*WatchedKeys)(nil),          // 32: escrowdb.wire.WatchedKeys
-	(*Inflow)(nil),               // 33: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),          // 34: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),              // 35: escrowdb.wire.LogFile
-	(*AccountImage)(nil),         // 36: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),         // 37: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),           // 38: escrowdb.wire.NodeRecord
-	(*WitnessedStarts)(nil),      // 39: escrowdb.wire.WitnessedStarts
-	(*StoredRollbackNotice)(nil), // 40: escrowdb.wire.StoredRollbackNotice
-	(*Exposure)(nil),             // 41: escrowdb.wire.Exposure
-	(*Quarantine)(nil),           // 42: escrowdb.wire.Quarantine
-	(*HostedReplica)(nil),        // 43: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),         // 44: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),        // 45: escrowdb.wire.WitnessRecord
-	(*SplitDecision)(nil),        // 46: escrowdb.wire.SplitDecision
-	(*PendingSplit)(nil),         // 47: escrowdb.wire.PendingSplit
+	(*StoredLoan)(nil),           // 14: escrowdb.wire.StoredLoan
+	(*Layout)(nil),               // 15: escrowdb.wire.Layout
+	(*RegionLifecycle)(nil),      // 16: escrowdb.wire.RegionLifecycle
+	(*ArchiveState)(nil),         // 17: escrowdb.wire.ArchiveState
+	(*Segment)(nil),              // 18: escrowdb.wire.Segment
+	(*SegmentObjects)(nil),       // 19: escrowdb.wire.SegmentObjects
+	(*FreezeChange)(nil),         // 20: escrowdb.wire.FreezeChange
+	(*LocalBase)(nil),            // 21: escrowdb.wire.LocalBase
+	(*ReplayState)(nil),          // 22: escrowdb.wire.ReplayState
+	(*ReconstructedDebit)(nil),   // 23: escrowdb.wire.ReconstructedDebit
+	(*SummarizedPeriod)(nil),     // 24: escrowdb.wire.SummarizedPeriod
+	(*Debt)(nil),                 // 25: escrowdb.wire.Debt
+	(*ExpiryClock)(nil),          // 26: escrowdb.wire.ExpiryClock
+	(*Postponement)(nil),         // 27: escrowdb.wire.Postponement
+	(*OriginState)(nil),          // 28: escrowdb.wire.OriginState
+	(*OffsetBound)(nil),          // 29: escrowdb.wire.OffsetBound
+	(*NettedRange)(nil),          // 30: escrowdb.wire.NettedRange
+	(*StagedNetChange)(nil),      // 31: escrowdb.wire.StagedNetChange
+	(*CreditStreamState)(nil),    // 32: escrowdb.wire.CreditStreamState
+	(*WatchedKeys)(nil),          // 33: escrowdb.wire.WatchedKeys
+	(*Inflow)(nil),               // 34: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),          // 35: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),              // 36: escrowdb.wire.LogFile
+	(*AccountImage)(nil),         // 37: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),         // 38: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),           // 39: escrowdb.wire.NodeRecord
+	(*WitnessedStarts)(nil),      // 40: escrowdb.wire.WitnessedStarts
+	(*StoredRollbackNotice)(nil), // 41: escrowdb.wire.StoredRollbackNotice
+	(*Exposure)(nil),             // 42: escrowdb.wire.Exposure
+	(*Quarantine)(nil),           // 43: escrowdb.wire.Quarantine
+	(*HostedReplica)(nil),        // 44: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),         // 45: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),        // 46: escrowdb.wire.WitnessRecord
+	(*SplitDecision)(nil),        // 47: escrowdb.wire.SplitDecision
+	(*PendingSplit)(nil),         // 48: escrowdb.wire.PendingSplit
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
-	46, // 1: escrowdb.wire.Cut.split:type_name -> escrowdb.wire.SplitDecision
+	47, // 1: escrowdb.wire.Cut.split:type_name -> escrowdb.wire.SplitDecision
 	2,  // 2: escrowdb.wire.GroupRecord.entries:type_name -> escrowdb.wire.RaftEntry
 	3,  // 3: escrowdb.wire.GroupRecord.checkpoint:type_name -> escrowdb.wire.RaftSnapshot
 	1,  // 4: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
 	6,  // 5: escrowdb.wire.CoordinatorState.membership:type_name -> escrowdb.wire.Membership
 	1,  // 6: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
-	27, // 7: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	31, // 8: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	33, // 9: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
-	25, // 10: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
-	24, // 11: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
-	21, // 12: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
-	16, // 13: escrowdb.wire.LedgerState.archive:type_name -> escrowdb.wire.ArchiveState
-	20, // 14: escrowdb.wire.LedgerState.base:type_name -> escrowdb.wire.LocalBase
-	14, // 15: escrowdb.wire.LedgerState.layout:type_name -> escrowdb.wire.Layout
+	28, // 7: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
+	32, // 8: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	34, // 9: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	26, // 10: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
+	25, // 11: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
+	22, // 12: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
+	17, // 13: escrowdb.wire.LedgerState.archive:type_name -> escrowdb.wire.ArchiveState
+	21, // 14: escrowdb.wire.LedgerState.base:type_name -> escrowdb.wire.LocalBase
+	15, // 15: escrowdb.wire.LedgerState.layout:type_name -> escrowdb.wire.Layout
 	13, // 16: escrowdb.wire.LedgerState.reservations:type_name -> escrowdb.wire.StoredReservation
-	47, // 17: escrowdb.wire.LedgerState.pending_split:type_name -> escrowdb.wire.PendingSplit
-	1,  // 18: escrowdb.wire.LedgerState.split_cut:type_name -> escrowdb.wire.Cut
-	8,  // 19: escrowdb.wire.LedgerState.seed:type_name -> escrowdb.wire.SeedState
-	10, // 20: escrowdb.wire.SeedState.header:type_name -> escrowdb.wire.SeedHeader
-	0,  // 21: escrowdb.wire.SeedHeader.ends:type_name -> escrowdb.wire.Cursor
-	9,  // 22: escrowdb.wire.SeedHeader.position:type_name -> escrowdb.wire.SeedPosition
-	33, // 23: escrowdb.wire.SeedHeader.inflows:type_name -> escrowdb.wire.Inflow
-	1,  // 24: escrowdb.wire.SeedHeader.split_cut:type_name -> escrowdb.wire.Cut
-	11, // 25: escrowdb.wire.SeedPage.request:type_name -> escrowdb.wire.SeedRequest
-	9,  // 26: escrowdb.wire.SeedPage.position:type_name -> escrowdb.wire.SeedPosition
-	19, // 27: escrowdb.wire.SeedPage.freeze_changes:type_name -> escrowdb.wire.FreezeChange
-	15, // 28: escrowdb.wire.Layout.lifecycles:type_name -> escrowdb.wire.RegionLifecycle
-	17, // 29: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
-	19, // 30: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
-	18, // 31: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
-	36, // 32: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
-	23, // 33: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
-	22, // 34: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
-	26, // 35: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
-	26, // 36: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
-	0,  // 37: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
-	1,  // 38: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	29, // 39: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	30, // 40: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
-	28, // 41: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
-	23, // 42: escrowdb.wire.OriginState.summarized_periods:type_name -> escrowdb.wire.SummarizedPeriod
-	0,  // 43: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 44: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 45: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 46: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
-	0,  // 47: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 48: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	32, // 49: escrowdb.wire.CreditStreamState.watched:type_name -> escrowdb.wire.WatchedKeys
-	35, // 50: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	36, // 51: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	20, // 52: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
-	35, // 53: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
-	35, // 54: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	37, // 55: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	43, // 56: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	42, // 57: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
-	40, // 58: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.StoredRollbackNotice
-	39, // 59: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
-	37, // 60: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
-	37, // 61: escrowdb.wire.StoredRollbackNotice.position:type_name -> escrowdb.wire.DiskPosition
-	37, // 62: escrowdb.wire.Exposure.disk_end:type_name -> escrowdb.wire.DiskPosition
-	45, // 63: escrowdb.wire.Exposure.region_records:type_name -> escrowdb.wire.WitnessRecord
-	45, // 64: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	37, // 65: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	14, // 17: escrowdb.wire.LedgerState.loans:type_name -> escrowdb.wire.StoredLoan
+	48, // 18: escrowdb.wire.LedgerState.pending_split:type_name -> escrowdb.wire.PendingSplit
+	1,  // 19: escrowdb.wire.LedgerState.split_cut:type_name -> escrowdb.wire.Cut
+	8,  // 20: escrowdb.wire.LedgerState.seed:type_name -> escrowdb.wire.SeedState
+	10, // 21: escrowdb.wire.SeedState.header:type_name -> escrowdb.wire.SeedHeader
+	0,  // 22: escrowdb.wire.SeedHeader.ends:type_name -> escrowdb.wire.Cursor
+	9,  // 23: escrowdb.wire.SeedHeader.position:type_name -> escrowdb.wire.SeedPosition
+	34, // 24: escrowdb.wire.SeedHeader.inflows:type_name -> escrowdb.wire.Inflow
+	1,  // 25: escrowdb.wire.SeedHeader.split_cut:type_name -> escrowdb.wire.Cut
+	11, // 26: escrowdb.wire.SeedPage.request:type_name -> escrowdb.wire.SeedRequest
+	9,  // 27: escrowdb.wire.SeedPage.position:type_name -> escrowdb.wire.SeedPosition
+	20, // 28: escrowdb.wire.SeedPage.freeze_changes:type_name -> escrowdb.wire.FreezeChange
+	16, // 29: escrowdb.wire.Layout.lifecycles:type_name -> escrowdb.wire.RegionLifecycle
+	18, // 30: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
+	20, // 31: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
+	19, // 32: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
+	37, // 33: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
+	24, // 34: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
+	23, // 35: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
+	27, // 36: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
+	27, // 37: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
+	0,  // 38: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
+	1,  // 39: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
+	30, // 40: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	31, // 41: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
+	29, // 42: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
+	24, // 43: escrowdb.wire.OriginState.summarized_periods:type_name -> escrowdb.wire.SummarizedPeriod
+	0,  // 44: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 45: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 46: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 47: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
+	0,  // 48: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 49: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	33, // 50: escrowdb.wire.CreditStreamState.watched:type_name -> escrowdb.wire.WatchedKeys
+	36, // 51: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	37, // 52: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	21, // 53: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
+	36, // 54: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
+	36, // 55: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	38, // 56: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	44, // 57: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	43, // 58: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	41, // 59: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.StoredRollbackNotice
+	40, // 60: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
+	38, // 61: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
+	38, // 62: escrowdb.wire.StoredRollbackNotice.position:type_name -> escrowdb.wire.DiskPosition
+	38, // 63: escrowdb.wire.Exposure.disk_end:type_name -> escrowdb.wire.DiskPosition
+	46, // 64: escrowdb.wire.Exposure.region_records:type_name -> escrowdb.wire.WitnessRecord
+	46, // 65: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	38, // 66: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -4294,15 +4393,15 @@ func file_internal_wire_state_proto_init() {
 	if File_internal_wire_state_proto != nil {
 		return
 	}
-	file_internal_wire_state_proto_msgTypes[40].OneofWrappers = []any{}
 	file_internal_wire_state_proto_msgTypes[41].OneofWrappers = []any{}
+	file_internal_wire_state_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

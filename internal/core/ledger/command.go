@@ -54,6 +54,7 @@ const (
 	commandSeedHeader  = 110
 	commandSeedPage    = 111
 	commandForwarding  = 120
+	commandLoan        = 150
 )
 
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
@@ -305,6 +306,10 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 		}
 	case commandRelease:
 		l.applyRelease(reader)
+	case commandLoan:
+		if encoded := reader.ReadBytes(); reader.Err() == nil {
+			return l.applyLoan(encoded)
+		}
 	case commandForwarding:
 		return l.applyForwarding(reader)
 	case commandTrimCredits:

@@ -73,6 +73,7 @@ type Ledger struct {
 
 	options Options
 	version version.Number
+	loans   map[loanID]*wire.StoredLoan
 	// layout is nil until RaiseLayout has set it.
 	layout  *wire.Layout
 	clock   cut.Timestamp

@@ -23,7 +23,7 @@ func (l *Ledger) buildState() *wire.LedgerState {
 	if l.layout == nil { // The cluster version is below 6.
 		state.TimeMarkLags = nil
 	}
-	state.Reservations = l.Reservations.ListAll()
+	state.Reservations, state.Loans = l.Reservations.ListAll(), l.ListLoans()
 	l.Restores.EncodeState(state)
 	l.Audits.Totals.EncodeState(state)
 	for shard, credits := range l.credits {
@@ -59,6 +59,7 @@ func (l *Ledger) restoreState(state *wire.LedgerState, lengths []uint64) error {
 	l.clock, l.Holds.Clock = state.Clock, holds.DecodeClock(state.ExpiryClock)
 	l.Restores.RestoreState(state)
 	l.Reservations.ReplaceAll(state.Reservations)
+	l.replaceLoans(state.Loans)
 	l.version, l.pendingSplit = state.Version, state.PendingSplit
 	l.setSplitCut(state.SplitCut)
 	clear(l.credits)

@@ -196,7 +196,7 @@ func (p *Point) decodeMetadata(options ledger.Options, metadata []byte) error {
 		p.files, bodyOffset = append(p.files, file), bodyOffset+end-file.start
 	}
 	// A replay of the streams yields none of these. Repair completes the credits, and restarts the holds whose date may lag.
-	state.CreditStreams, state.ExpiryClock, state.Reservations, state.PendingSplit = nil, nil, nil, nil
+	state.CreditStreams, state.ExpiryClock, state.Reservations, state.Loans, state.PendingSplit = nil, nil, nil, nil, nil
 	state.Cut = trimToMarker(state.Cut)
 	for index, origin := range state.Origins {
 		origin.StagedNetChange, origin.Marker = nil, trimToMarker(origin.Marker)

@@ -107,6 +107,9 @@ func init() {
 		"TestSweepEmptiesAnAccountDuringAStreamOfLocalTransactions": {
 			{"local_reservations_overtake_a_sweep", "", []substitution{{"core/shard/transaction/participant.go", "return operation.LocalOnly &&", "return false &&"}}},
 		},
+		"TestRefusedTransactionReturnsItsRightsAfterALeaderChange": {
+			{"new_leader_ignores_loans", "", []substitution{{"core/shard/borrow/borrower.go", "borrower.loadLoans()", ""}}},
+		},
 		"TestConfirmedTransactionReturnsNoRights": {
 			{"confirmation_returns_rights", "", []substitution{{"core/shard/borrow/unused_rights.go", "case found && !part.IsRefused():", "case false:"}}},
 		},

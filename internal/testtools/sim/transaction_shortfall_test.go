@@ -270,8 +270,7 @@ func TestRefusedTransactionReturnsItsRightsAfterALeaderChange(t *testing.T) {
 	r.waitUntilRecovered()
 	require.Equal(t, "insufficient_funds", r.getOutcome(regionUS, overdraft))
 	r.runFor(2 * time.Second)
-	rights := r.getRightsOfEU("eu.alice")
-	knownbugs.ExpectFailure(t, "leader-change-keeps-borrowed-rights", func(t require.TestingT) { require.Equal(t, "1000", rights) })
+	require.Equal(t, "1000", r.getRightsOfEU("eu.alice"))
 }
 
 func TestTransactionWithoutARetryReturnsItsRights(t *testing.T) {

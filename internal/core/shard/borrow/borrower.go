@@ -70,10 +70,11 @@ func New(options Options) (*Borrower, *Lender, *Placer) {
 	borrower := &Borrower{
 		turn: options.Turn, ledger: options.Ledger, links: options.Links, barrier: options.Barrier,
 		reply: options.Reply, proposeWrite: options.ProposeWrite, watchAccount: options.WatchAccount, expireHolds: options.ExpireHolds,
-		queuesByID: map[string]*debitQueue{}, debitsByID: map[debitID]*waitingDebit{}, loans: transactionLoans{byID: map[debitID]*transactionLoan{}},
+		queuesByID: map[string]*debitQueue{}, debitsByID: map[debitID]*waitingDebit{}, loans: transactionLoans{proposer: options.Proposer, byID: map[debitID]*transactionLoan{}},
 		bounds: balanceBounds{appliedDebits: map[cut.Timestamp]appliedDebit{}},
 	}
 	borrower.suspension.queues.OnExpiry = borrower.resumeQueue
+	borrower.loadLoans()
 	lender := newLender(borrower, options.Proposer)
 	placer := newPlacer(borrower, lender)
 	borrower.policy, borrower.answerRequest = placer.Policy, lender.answerRequest

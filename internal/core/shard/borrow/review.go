@@ -149,7 +149,7 @@ func (b *Borrower) endIfExpired(debit *waitingDebit) bool {
 // reviewDebit must be called in the order of the queue, whose reserve is that of the debits before this one.
 func (b *Borrower) reviewDebit(debit *waitingDebit, pass *review) {
 	queue := debit.queue
-	if debit.loan.observeShares(&pass.view, b.turn.Region); debit.state == debitRefusing {
+	if b.observeShares(debit.loan, &pass.view); debit.state == debitRefusing {
 		return
 	}
 	if debit.state == debitExecuting || debit.amount <= pass.local-queue.getReserve(debit.amount) {
