@@ -11,7 +11,8 @@ This covers `blocked-session-reads-delay-deposits` and `session-read-timeout-dis
 **Fix.** A read waits in the queue of the first value that it lacks: a component of the cut, a source's credit timestamp, the clock or the arrival count. A queue is visited only once its value has reached the least that one of its reads needs.
 Repeats are [dropped](leader-serves-repeated-and-expired-calls.md). The median is now 1.7 ms, against 1.4 without reads, in one run.
 
-**Test.** `TestBlockedSessionReadIsQueuedOncePerReplica`.
+**Test.** `TestBlockedSessionReadIsQueuedOncePerReplica`. Its reads first had a timeout of 2 s, whose three copies stayed within its bound even if no repeat was dropped.
+With 10 s, it fails if repeats are served, or if each entry serves the waiting reads again.
 
 **Cost.** The sweep for expired reads still passes over a queue ten times per second, with one comparison per read.
 

@@ -50,7 +50,7 @@ type pendingCall struct {
 	replica  config.NodeID
 	sendTime time.Duration
 	isSent   bool
-	// nextReplica is, for a session read, an index into the result of appendReplicas.
+	// nextReplica is, for a session read, an index into the result of appendReplicas, or endOfPass.
 	nextReplica uint8
 	// window is nil unless the call counts toward one, or waits in its queue. isQueued tells which.
 	window   *callWindow
@@ -144,6 +144,8 @@ func (r *Router) addCall(shard int, request *wire.Request, deadline time.Duratio
 func (c *pendingCall) getExpiryLead() time.Duration {
 	return min(max((c.deadline-c.startTime)/10, timing.TickInterval), maxExpiryLead)
 }
+
+func (c *pendingCall) isExpired(now time.Duration) bool { return c.deadline-c.getExpiryLead() <= now }
 
 // scheduleExpiry makes a sweep expire call. If its timeout is too short for the regular sweeps, each of them advances the next one.
 func (r *Router) scheduleExpiry(call *pendingCall) {
@@ -279,7 +281,7 @@ func (r *Router) checkCall(slot int) {
 	call, now := &r.slots[slot], r.turn.Now
 	r.checkAcknowledgement(call)
 	switch {
-	case call.deadline-call.getExpiryLead() <= now:
+	case call.isExpired(now):
 		r.turn.Counters["timeouts"]++
 		r.finishCall(slot, wire.NewFailure(wire.Code_TIMEOUT, fmt.Sprintf("shard %d did not answer before the deadline", call.shard)))
 		return
@@ -288,7 +290,7 @@ func (r *Router) checkCall(slot int) {
 		return
 	case call.resendTime <= now:
 		r.repeatCall(call)
-	case call.isSessionRead() && r.isSilent(call.replica) && r.tryNextReplica(call):
+	case call.isSessionRead() && r.isSilent(call.replica) && (r.tryNextReplica(call) || r.tryEarlierReplica(call)):
 	case now-call.startTime >= blockedCallAge:
 		r.markCallBlocked(call)
 	}

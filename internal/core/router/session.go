@@ -2,6 +2,7 @@ package router
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -102,6 +103,26 @@ func (r *Router) tryNextReplica(call *pendingCall) bool {
 		}
 	}
 	return false
+}
+
+// endOfPass is the nextReplica of a read that stays at its replica until its resendTime.
+const endOfPass = math.MaxUint8
+
+// tryEarlierReplica returns a call whose pass has ended at a silent replica to the first one that is not, once per pass, and reports
+// whether it did. A healthy replica is silent until it acknowledges a read that waits, so such a read can end its pass at a dead one. It
+// would never be acknowledged there, and so would lower its window's limit and count toward it until its timeout.
+func (r *Router) tryEarlierReplica(call *pendingCall) bool {
+	if !call.isSent || call.nextReplica == endOfPass {
+		return false
+	}
+	var buffer [2 * config.ReplicaCount]config.NodeID
+	replicas := r.appendReplicas(buffer[:0], call.shard)
+	index := slices.IndexFunc(replicas, func(node config.NodeID) bool { return !r.isSilent(node) })
+	if index >= 0 {
+		r.sendSessionRead(call, replicas, index)
+		call.nextReplica = endOfPass
+	}
+	return index >= 0
 }
 
 func (r *Router) sendSessionRead(call *pendingCall, replicas []config.NodeID, index int) {

@@ -182,11 +182,14 @@ func (r *Router) repeatCall(call *pendingCall) {
 	r.sendCall(call)
 }
 
-// checkAcknowledgement lowers the limit for a call that no replica has taken in time. One that a replica has taken leaves the window at
-// blockedCallAge, since it then waits for something other than the leader's CPU.
+// checkAcknowledgement lowers the limit for a call that no replica has taken in time. One that a replica has taken raises it and leaves
+// the window once it waits for something other than the leader's CPU: a read at maxLeaderDelay, and a write, which may be in the leader's
+// backlog, at blockedCallAge. It also does so if it expires earlier, since calls with short timeouts would otherwise never raise the limit.
 func (r *Router) checkAcknowledgement(call *pendingCall) {
 	switch age := r.turn.Now - call.releaseTime; {
 	case call.window == nil || call.isQueued:
+	case call.isExpired(r.turn.Now) && r.isAcknowledged(call):
+		call.raiseLimit(1)
 	case age < maxLeaderDelay:
 		r.scheduleCheck(call, call.releaseTime+maxLeaderDelay)
 	case !r.isAcknowledged(call):
@@ -195,7 +198,7 @@ func (r *Router) checkAcknowledgement(call *pendingCall) {
 		} else {
 			r.lowerLimit(call)
 		}
-	case age < blockedCallAge:
+	case age < blockedCallAge && call.request.IsWrite():
 		r.scheduleCheck(call, call.releaseTime+blockedCallAge)
 	default:
 		call.raiseLimit(1)

@@ -216,7 +216,7 @@ func TestSessionReadsMoveToAThirdRegionWithoutGoingBack(t *testing.T) {
 }
 
 // blockReads sends count session reads of shard 0, whose token names a write in eu that does not arrive.
-func (f *sessionFixture) blockReads(count int) {
+func (f *sessionFixture) blockReads(count int, timeout time.Duration) {
 	(&clockRun{simulation: f.simulation}).setBlockedCount(regionEU, 1)
 	request, converter := f.newRequest(""), f.regions[regionEU].converter
 	require.NoError(f.t, converter.ConvertDeposit(&pb.DepositRequest{AccountId: f.accountIDs[0], Id: "eu.deposit", Amount: 1}, request))
@@ -224,19 +224,21 @@ func (f *sessionFixture) blockReads(count int) {
 	for range count {
 		read := f.newRequest(sentToken)
 		require.NoError(f.t, f.regions[regionUS].converter.ConvertGetAccount(&pb.GetAccountRequest{Id: f.accountIDs[0], Consistency: pb.Consistency_session}, read))
-		f.sendRequest(f.entry, read, server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) { require.Equal(f.t, wire.Code_TIMEOUT, response.Code) })
+		f.sendRequest(f.entry, read, timeout, func(_ checker.Attempt, response *wire.Response) { require.Equal(f.t, wire.Code_TIMEOUT, response.Code) })
 	}
 }
 
 func TestBlockedSessionReadIsQueuedOncePerReplica(t *testing.T) {
 	t.Parallel()
-	const readCount = 100
+	// Within timeout, each read is repeated more often than its shard has replicas.
+	const readCount, timeout = 100, 10 * time.Second
 	f := startSessionFixture(t)
-	f.blockReads(readCount)
+	f.blockReads(readCount, timeout)
 	for range 50 {
 		f.sendTransfer(0, 1, "")
 	}
-	f.runFor(server.DefaultTimeout)
+	f.runFor(timeout)
+	require.Greater(t, f.sumCounter("calls_repeated"), uint64(config.ReplicaCount*readCount))
 	require.GreaterOrEqual(t, f.sumCounter("session_read_waits"), uint64(readCount))
 	require.LessOrEqual(t, f.sumCounter("session_read_waits"), uint64(config.ReplicaCount*readCount))
 }

@@ -49,9 +49,13 @@ type gatewayLoad struct {
 }
 
 func startGatewayLoad(t *testing.T, shardCount, gatewayCount int, getRetryDelay retryPolicy) *gatewayLoad {
+	return startGatewayLoadInRegions(t, 1, shardCount, gatewayCount, getRetryDelay)
+}
+
+func startGatewayLoadInRegions(t *testing.T, regionCount, shardCount, gatewayCount int, getRetryDelay retryPolicy) *gatewayLoad {
 	s := newSimulation(Options{Seed: 1, GatewayCount: gatewayCount})
 	s.scenario = drawScenario(s.random, s.options)
-	s.scenario.topology.Regions = s.scenario.topology.Regions[:1]
+	s.scenario.topology.Regions = s.scenario.topology.Regions[:regionCount]
 	s.scenario.cluster, s.scenario.tuning = newCluster(s.scenario.topology.Regions, shardCount, func() int { return 3 * (shardCount + 1) }), turn.NewSingleCoreTuning()
 	s.scenario.tickInterval, s.scenario.batchDelay, s.scenario.localDelay, s.scenario.diskDelay = timing.TickInterval, 200*time.Microsecond, time.Millisecond, time.Millisecond
 	s.drawGateways()
