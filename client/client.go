@@ -112,15 +112,16 @@ func (o *Options) applyDefaults(endpoints *Endpoints) error {
 
 // Client is a connection to the nodes of one region. It is safe for concurrent use; share one per region and process.
 type Client struct {
-	options      Options
-	endpoints    *Endpoints
-	revoked      *revocationSet
-	nodes        atomic.Pointer[[]*node]
-	token        *tokenStore
-	retries      retryQueue
-	route        gatewayRoute
-	monitor      monitor
-	versionCheck versionCheck
+	options           Options
+	endpoints         *Endpoints
+	revoked           *revocationSet
+	nodes             atomic.Pointer[[]*node]
+	token             *tokenStore
+	retries           retryQueue
+	route             gatewayRoute
+	monitor           monitor
+	versionCheck      versionCheck
+	secondRegionCheck secondRegionCheck
 	// failover and recorder are nil without their options.
 	failover *failover
 	recorder *recorder
@@ -184,6 +185,7 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 func (c *Client) start(parent context.Context, endpoints *Endpoints) error {
 	options := c.options
 	c.staleLeaders, c.retries.nodeRecovered, c.versionCheck.requested = newSignal(), newSignal(), newSignal()
+	c.secondRegionCheck.requested = newSignal()
 	c.lifetime, c.cancel = context.WithCancel(parent)
 	c.rotation.Store(rand.Uint32())
 	c.endpoints = &Endpoints{Token: endpoints.Token, CACertificate: endpoints.CACertificate, Regions: maps.Clone(endpoints.Regions)}
@@ -206,6 +208,7 @@ func (c *Client) start(parent context.Context, endpoints *Endpoints) error {
 	}
 	c.goroutines.Go(c.route.trackRoutes)
 	c.goroutines.Go(c.runVersionChecks)
+	c.goroutines.Go(c.runSecondRegionChecks)
 	return nil
 }
 

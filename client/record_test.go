@@ -109,7 +109,7 @@ func TestRecordGetsTheLocalOutcomeOfAnUnreplicatedWrite(t *testing.T) {
 			record, options := new(memoryRecord), client.SubmitOptions{Timeout: 2 * testTimeout}
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			node := &clienttest.Node{Name: "us-1", HandleOperation: func(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result {
+			node := &clienttest.Node{Name: "us-1", Regions: []string{"us", "eu"}, HandleOperation: func(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result {
 				switch {
 				case operation.GetDurability() == client.OneRegion:
 					return clienttest.Confirm(batch, operation)
@@ -133,4 +133,21 @@ func TestRecordGetsTheLocalOutcomeOfAnUnreplicatedWrite(t *testing.T) {
 			require.JSONEq(t, formatDepositLine(`{"id": "us.k", "status": "confirmed"}`), record.listLines()[2])
 		})
 	}
+}
+
+func TestRecordRepeatsNoTwoRegionsWriteInAClusterOfOneRegion(t *testing.T) {
+	record := new(memoryRecord)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	node := &clienttest.Node{Name: "us-1", Regions: []string{"us"}, HandleOperation: func(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result {
+		if operation.GetDurability() == client.OneRegion {
+			return clienttest.Confirm(batch, operation)
+		}
+		cancel()
+		return nil
+	}}
+	ledger := openClient(t, client.Options{Record: record}, node)
+	_, err := ledger.Deposit(ctx, "us.a", 5, client.WithDurability(client.TwoRegions))
+	require.ErrorIs(t, err, context.Canceled)
+	require.Never(t, func() bool { return len(record.listLines()) > 1 }, 300*time.Millisecond, 10*time.Millisecond)
 }

@@ -323,7 +323,7 @@ func (c *Client) rejectOperation(pending *operation, failure *attemptError) {
 // abandonOperation completes an operation that has no final answer.
 func (c *Client) abandonOperation(pending *operation, cause error) {
 	if pending.needsTwoRegions && pending.wasSent && (errors.Is(cause, context.DeadlineExceeded) || errors.Is(cause, context.Canceled)) {
-		c.recordLocalOutcome(pending) // The call can end before the node reports not_replicated.
+		c.recordLocalOutcomeIfValid(pending) // The call can end before the node reports not_replicated.
 	}
 	c.completeOperation(pending, nil, newNoAnswerError(pending.writeID, withLastAttempt(cause, c.explainDelay(pending.lastError))))
 }

@@ -33,14 +33,13 @@ func (c *Client) deferUntilVersion6(pending *operation) {
 
 // runVersionChecks requests the cluster version while an operation waits for it. It returns at version 6, or at Close.
 func (c *Client) runVersionChecks() {
-	ctx := metadata.AppendToOutgoingContext(c.lifetime, version.CheckHeader, "true")
 	for {
 		select {
-		case <-ctx.Done():
+		case <-c.lifetime.Done():
 			return
 		case <-c.versionCheck.requested:
 		}
-		status, err := callUnary(ctx, c, pb.LedgerClient.GetStatus, new(pb.GetStatusRequest), c.options.AttemptTimeout, []CallOption{WithConsistencyToken("")})
+		status, err := c.fetchBriefStatus()
 		if err != nil {
 			c.versionCheck.failure.Store(&attemptError{node: "of region " + c.options.Region, code: codes.Unavailable, message: "read the cluster version: " + err.Error()})
 		} else if err := version.Require(status.GetVersion().GetClusterVersion(), version.V6, "match_any_region"); err != nil {
@@ -50,6 +49,12 @@ func (c *Client) runVersionChecks() {
 			c.retries.nodeRecovered.notify()
 			return
 		}
-		timing.WaitFor(ctx, versionCheckInterval)
+		timing.WaitFor(c.lifetime, versionCheckInterval)
 	}
+}
+
+// fetchBriefStatus returns a status with only the fields of version.CheckHeader.
+func (c *Client) fetchBriefStatus() (*pb.NodeStatus, error) {
+	ctx := metadata.AppendToOutgoingContext(c.lifetime, version.CheckHeader, "true")
+	return callUnary(ctx, c, pb.LedgerClient.GetStatus, new(pb.GetStatusRequest), c.options.AttemptTimeout, []CallOption{WithConsistencyToken("")})
 }

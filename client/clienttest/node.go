@@ -31,6 +31,8 @@ type Node struct {
 	HandleOperation func(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result
 	// HandleUnary returns the response to a unary request. If it is nil, unary calls fail.
 	HandleUnary func(ctx context.Context, request any) (any, error)
+	// Regions are the cluster's regions in the answer to the SDK's version check.
+	Regions []string
 	// IsGateway marks the node in the endpoints.
 	IsGateway bool
 	// Advice, if set, has the other fields of each message of results. Its StreamCount is added to the node's open streams.
@@ -130,7 +132,7 @@ func (n *Node) serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerI
 		return nil, err
 	}
 	if len(metadata.ValueFromIncomingContext(ctx, version.CheckHeader)) > 0 {
-		return &pb.NodeStatus{Name: n.Name, Version: &pb.NodeVersion{ClusterVersion: cmp.Or(n.ClusterVersion.Load(), version.Latest)}}, nil
+		return &pb.NodeStatus{Name: n.Name, Regions: n.Regions, Version: &pb.NodeVersion{ClusterVersion: cmp.Or(n.ClusterVersion.Load(), version.Latest)}}, nil
 	}
 	if n.HandleUnary == nil {
 		return fallback(ctx, request)

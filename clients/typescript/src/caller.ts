@@ -203,7 +203,9 @@ export class Caller {
       hasStartedAttempt = true;
       return node.startOperation({ body, token: "", isRead: false, deadline: call.time, done: handleOutcome });
     }).catch((expiryError: unknown) => {
-      if (needsLocalOutcome && hasStartedAttempt) this.#recordLocalOutcome(call, body); // The call can end before the node reports not_replicated.
+      // The call can end before the node reports not_replicated. A cluster of one region rejects the write as invalid, so the repeat must not execute it.
+      const hasSecondRegion = this.failover.home.hasSecondRegion || this.failover.current.hasSecondRegion;
+      if (needsLocalOutcome && hasStartedAttempt && hasSecondRegion) this.#recordLocalOutcome(call, body);
       throw expiryError;
     });
     if (outcome instanceof AttemptError) {

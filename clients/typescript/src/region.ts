@@ -36,6 +36,8 @@ export class Region implements NodeOwner {
   isBehindProxy = false;
   /** A status has shown cluster version 6, which never falls. Until then, a node may be of a release that ignores its fields. */
   hasVersion6 = false;
+  /** A status has shown a second region. The region count never falls. */
+  hasSecondRegion = false;
   /** The gateways precede the other nodes. */
   #ranking: Node[] = [];
   /** The gateways of the routes, and then as many of the ranking as MIN_STREAM_COUNT needs. */
@@ -185,6 +187,7 @@ export class Region implements NodeOwner {
     this.#versionFailure = version < MIN_CLUSTER_VERSION ? new AttemptError(source.endpoint.name, status.UNAVAILABLE, message) : undefined;
     if (this.#versionFailure) this.scheduleStatus();
     else this.hasVersion6 = true;
+    this.hasSecondRegion ||= nodeStatus.regions.length > 1;
     if (nodeStatus.configurationVersion >= this.#configurationVersion) {
       this.#configurationVersion = nodeStatus.configurationVersion;
       this.#discoverNodes(nodeStatus);

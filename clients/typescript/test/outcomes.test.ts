@@ -131,19 +131,26 @@ test("getters and inherited fields are sent", async (context) => {
   await assert.rejects(client.iterateEntries(Object.create({ accountId: 1 }) as object, { timeoutMs: 1000 }).next(), /accountId is the number 1/);
 });
 
-test("a write that ends before not_replicated gets its local outcome recorded", async (context) => {
-  const [node, lines, controller] = [new ScriptedNode(), [] as string[], new AbortController()];
-  const record = new Writable({ write: (line: Buffer, _, done) => done(void lines.push(line.toString())) });
-  const client = await openClient(context, { us: [node] }, { record });
-  node.handleOperation = () => {
-    controller.abort();
-    node.handleOperation = confirmWrite;
-    return undefined;
-  };
-  await assert.rejects(client.deposit({ ...DEPOSIT, durability: Durability.two_regions }, { signal: controller.signal }), UnknownOutcomeError);
-  await waitUntil(() => lines.length === 3);
-  assert.match(lines[2] ?? "", /"amount":"5"}},"answer":.*confirmed/);
-});
+for (const regions of [["us", "eu"], ["us"]]) {
+  test(`a write that ends before not_replicated gets its local outcome recorded only with a second region: ${regions.join()}`, async (context) => {
+    const [node, lines, controller] = [new ScriptedNode(), [] as string[], new AbortController()];
+    const record = new Writable({ write: (line: Buffer, _, done) => done(void lines.push(line.toString())) });
+    node.status.regions = regions;
+    const client = await openClient(context, { us: [node] }, { record });
+    await client.deposit({ ...DEPOSIT, matchAnyRegion: true }); // Waits until the client has a status.
+    lines.length = 0;
+    node.handleOperation = () => {
+      controller.abort();
+      node.handleOperation = confirmWrite;
+      return undefined;
+    };
+    await assert.rejects(client.deposit({ ...DEPOSIT, durability: Durability.two_regions }, { signal: controller.signal }), UnknownOutcomeError);
+    if (regions.length > 1) await waitUntil(() => lines.length === 3);
+    else await client.deposit({ ...DEPOSIT, id: "us.later" });
+    assert.equal(lines.length, 3);
+    assert.match(lines[2] ?? "", /"amount":"5"}},"answer":.*confirmed/);
+  });
+}
 
 test("a confirmation that the record lacks is an unknown outcome", async (context) => {
   const lines: string[] = [];

@@ -45,6 +45,8 @@ final class Dispatcher {
   long timeMillis;
   /** A status has shown cluster version 6, which never falls. Until then, a node may ignore match_any_region, and execute a repeat again. */
   boolean hasVersion6;
+  /** A status has shown a second region. The region count never falls. */
+  boolean hasSecondRegion;
   private final EventLoop loop = LOOPS.next();
   private final Executor executor;
   private final int maxPendingCalls;
@@ -75,7 +77,7 @@ final class Dispatcher {
     call.future.whenComplete((response, error) -> {
       if (!call.isFinished) {
         loop.execute(() -> {
-          requestLocalOutcome(call);
+          requestLocalOutcomeIfValid(call);
           finishCall(call);
         });
       }
@@ -121,7 +123,7 @@ final class Dispatcher {
   }
 
   private void expireCall(Call<?> call) {
-    requestLocalOutcome(call); // The call can end before the node reports not_replicated.
+    requestLocalOutcomeIfValid(call); // The call can end before the node reports not_replicated.
     failCall(call, call.newNoAnswerException("timeout of " + call.settings.timeout().toMillis() + " ms" + failover.selectRegion(call).explainDelay()));
   }
 
@@ -272,6 +274,13 @@ final class Dispatcher {
       requestLocalOutcome(call);
     }
     loop.schedule(() -> dispatchCall(call), failure.drawBackoffMillis(++call.failureCount), TimeUnit.MILLISECONDS);
+  }
+
+  /** A cluster of one region rejects a two_regions write as invalid, so the repeat must not execute it. */
+  private void requestLocalOutcomeIfValid(Call<?> call) {
+    if (hasSecondRegion) {
+      requestLocalOutcome(call);
+    }
   }
 
   /**

@@ -115,6 +115,7 @@ final class Region {
     // An idle link gets no message that would tell it of the change.
     links.stream().filter(link -> link.status != null && !getState(link.status).equals(getState(status))).forEach(Link::markStatusStale);
     dispatcher.hasVersion6 |= status.getVersion().getClusterVersion() >= 6;
+    dispatcher.hasSecondRegion |= status.getRegionsCount() > 1;
     dispatcher.channels.addRevocations(status.getRevokedCertificatesList());
     if (status.getConfigurationVersion() < configurationVersion
         || status.getNodesList().stream().noneMatch(entry -> nodes.containsKey(entry.getGrpcAddress()))) {

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import example.woodhaven.escrowdb.v1.DepositRequest;
 import example.woodhaven.escrowdb.v1.Durability;
 import example.woodhaven.escrowdb.v1.ErrorCause;
+import example.woodhaven.escrowdb.v1.NodeStatus;
+import example.woodhaven.escrowdb.v1.NodeVersion;
 import example.woodhaven.escrowdb.v1.WriteResponse;
 import io.grpc.Status;
 import java.io.ByteArrayOutputStream;
@@ -80,9 +82,26 @@ final class RecordTest extends ClientFixture {
     assertTrue(readLines().get(2).startsWith(LINE_START + "{\"id\":\"us.1\",\"status\":\"confirmed\""), readLines().get(2));
   }
 
+  /** Writes two lines to the record. A write with matchAnyRegion waits until the client has a status. */
+  private void openClientInRegions(String... regions) {
+    node.status = NodeStatus.newBuilder().setReady(true).addAllRegions(List.of(regions)).setVersion(NodeVersion.newBuilder().setClusterVersion(6)).build();
+    client = openClient(new ClientOptions().setRecord(stream).setMaxPendingCalls(1), formatRegion("us", formatNode(node, false)));
+    client.deposit(REQUEST.toBuilder().setMatchAnyRegion(true).build()).join();
+  }
+
+  @Test
+  void twoRegionsWriteIsNotRepeatedInOneRegion() {
+    openClientInRegions("us");
+    node.script = operation -> operation.getDeposit().getDurability() == Durability.two_regions ? null : FakeNode.confirmOperation(operation);
+    DepositRequest request = REQUEST.toBuilder().setDurability(Durability.two_regions).build();
+    assertFails(UnknownOutcomeException.class, client.withTimeout(Duration.ofSeconds(1)).deposit(request));
+    client.deposit(REQUEST).join();
+    assertEquals(5, readLines().size(), readLines().toString());
+  }
+
   @Test
   void writeThatEndsBeforeNotReplicatedGetsItsLocalOutcomeRecorded() throws InterruptedException {
-    client.deposit(REQUEST).join();
+    openClientInRegions("us", "eu");
     node.script = operation -> operation.getDeposit().getDurability() == Durability.two_regions ? null : FakeNode.confirmOperation(operation);
     DepositRequest request = REQUEST.toBuilder().setDurability(Durability.two_regions).build();
     CompletableFuture<WriteResponse> cancelled = client.deposit(request);
@@ -91,8 +110,7 @@ final class RecordTest extends ClientFixture {
     waitUntil(() -> readLines().size() == 5);
     assertTrue(readLines().get(4).contains("confirmed"), readLines().get(4));
 
-    client = openClient(new ClientOptions().setRecord(stream), formatRegion("us", formatNode(node, false)));
-    client.deposit(REQUEST).join();
+    openClientInRegions("us", "eu");
     assertFails(UnknownOutcomeException.class, client.withTimeout(Duration.ofSeconds(1)).deposit(request));
     waitUntil(() -> readLines().size() == 10);
     assertTrue(readLines().get(9).contains("confirmed"), readLines().get(9));
