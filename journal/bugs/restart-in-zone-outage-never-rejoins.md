@@ -11,3 +11,9 @@ No witness is dropped, since its record is the evidence of a rollback. A choice 
 **Tests.** `TestNodesRestartWhileAZoneIsDown` has the three cases. `TestGroupHasAnOutsideWitnessWhileAnyZoneIsDown` draws orders and sizes of zones, up to 200 nodes. The simulator's fault `zone` draws the restart.
 
 **Cost.** With three zones, a node has up to three more witnesses, each of which gets four envelopes a second and a connection. A region of three or four nodes has none more.
+
+**Cost in safety** (`own-zone-witness-vouches-for-rolled-back-disk`, found by a model that did not write the code). A rolled-back disk votes if every reachable witness has an outdated record, and a node now starts with fewer zones reachable.
+On nine processes, zone c and one node of zone a were down while a disk of zone a was copied and withdrawals were confirmed. Zone b then failed, and the others started, with the copy.
+6 of 10 balances were withdrawn twice, in 3 of 3 runs, against none in the release, which waited. With copies of all disks of zone a, it was 12 of 12, against 2.
+These disks look like a power loss from which two zones return, which the region must survive, so it is the case of [k03](k03-rolled-back-region-spends-twice.md), and outside the assumption in docs/guarantees.md.
+Not tried: every node of the own zone as a witness. It would have exposed the single disk, since a third node of zone a ran throughout.

@@ -90,7 +90,7 @@ func (o *Operator) applyChange(ctx context.Context, next *config.Cluster, isDura
 		return o.distributeSettings(ctx, next, changedRegions, isDurable, buildRequest)
 	})
 	if err == nil && removesNode {
-		o.RelayMemberships(ctx)
+		o.relayMembershipsExcept(ctx, o.UnconfirmedNodes)
 	}
 	return err
 }
@@ -107,12 +107,17 @@ func countRemovedNodes(region *config.Region) (count int) {
 // RelayMemberships sends each node that answers the memberships of other regions that it lacks. A node accepts no connection from one that it does
 // not know, so it could never learn them from a region that has replaced all nodes that it knows.
 func (o *Operator) RelayMemberships(ctx context.Context) {
+	o.relayMembershipsExcept(ctx, o.silentNodes)
+}
+
+// relayMembershipsExcept does not wait again for silentNodes, which have just timed out.
+func (o *Operator) relayMembershipsExcept(ctx context.Context, silentNodes []string) {
 	ctx = metadata.AppendToOutgoingContext(ctx, config.RelayHeader, "true")
 	var group sync.WaitGroup
 	for home := range o.Cluster.Regions {
 		names := slices.DeleteFunc(o.listNodeNames(), func(name string) bool {
 			id, _ := o.Cluster.FindNode(name)
-			return id.Region() != home || slices.Contains(o.UnconfirmedNodes, name)
+			return id.Region() != home || slices.Contains(silentNodes, name)
 		})
 		group.Go(func() {
 			for name, answer := range o.updateConfigurations(ctx, names, func(running *config.Cluster) *config.Cluster {

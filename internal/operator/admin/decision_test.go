@@ -39,6 +39,8 @@ type partitionedCluster struct {
 	missingHistoryRegion int
 	// stoppedRegions answer no request.
 	stoppedRegions []int
+	// unansweredCount is the number of requests to stoppedRegions.
+	unansweredCount int
 }
 
 func newTestRegions(names ...string) *config.Cluster { return configtest.NewCluster(1, 6, 3, names...) }
@@ -62,6 +64,9 @@ func startPartitionedCluster(t *testing.T, prepare func(next *config.Cluster)) *
 func (c *partitionedCluster) serveRequest(region int, name string, request any) (any, error) {
 	c.mutex.Lock()
 	isStopped := slices.Contains(c.stoppedRegions, region)
+	if isStopped {
+		c.unansweredCount++
+	}
 	c.mutex.Unlock()
 	if isStopped {
 		return nil, status.Error(codes.Unavailable, "the node is stopped")
@@ -465,4 +470,19 @@ func TestAbortSucceedsIfAnotherChangeOvertakesItsDistribution(t *testing.T) {
 			require.True(t, change.isAborted(c.mergeConfigurations()))
 		})
 	}
+}
+
+func TestRelayOmitsTheNodesThatHaveJustNotAnswered(t *testing.T) {
+	cluster := startPartitionedCluster(t, func(*config.Cluster) {})
+	cluster.stoppedRegions = []int{1}
+	operator := cluster.connectOperator()
+	getUnansweredCount := func() int {
+		cluster.mutex.Lock()
+		defer cluster.mutex.Unlock()
+		return cluster.unansweredCount
+	}
+	expectedCount := getUnansweredCount()
+	require.Positive(t, expectedCount)
+	operator.RelayMemberships(t.Context())
+	require.Equal(t, expectedCount, getUnansweredCount())
 }

@@ -37,6 +37,8 @@ type Operator struct {
 	Cluster *config.Cluster
 	// UnconfirmedNodes lists the serving nodes that did not answer during the last Apply.
 	UnconfirmedNodes []string
+	// silentNodes did not answer the last fetchConfigurations.
+	silentNodes []string
 	// addresses maps the names of the serving nodes to their gRPC addresses.
 	addresses map[string]string
 	// excludedRegions are being restored, so their nodes are not called.
@@ -117,8 +119,10 @@ func (o *Operator) fetchConfigurations(ctx context.Context) error {
 	names := o.listNodeNames()
 	answers := callNodesWithin(ctx, o, names, maxTransferTimeout, fetchConfiguration)
 	merged, answerCount := o.Cluster, 0
+	o.silentNodes = nil
 	for _, name := range names {
 		if answers[name].err != nil {
+			o.silentNodes = append(o.silentNodes, name)
 			continue
 		}
 		merged = cmp.Or(merged, answers[name].result)
