@@ -197,6 +197,7 @@ func TestUncoveredOverdraftIsRefusedDespiteAHighTurnover(t *testing.T) {
 				r.runFor(10 * time.Millisecond)
 			}
 			require.Equal(t, "insufficient_funds", r.awaitWrite(overdraft).Reason.String())
+			require.Zero(t, r.sumHostCounters("transaction_restarts"))
 		})
 	}
 }
