@@ -38,7 +38,7 @@ func newReplayCommand() *cobra.Command {
 
 A write that survived is skipped, one from a summarized period is recorded without effect, and a lost one gets the effect that
 it was confirmed with. Pass the files of all clients together. The command needs an admin token, and can be run again. It
-exits with 1 if a write, an unpaid advance or an inferred forwarding transfer needs attention.
+exits with 1 if a write, an unpaid advance or an inferred or unproven forwarding transfer needs attention.
 Afterwards, run "escrowdb open".
 
 It replays all closed regions together. In a region that "open --accept-unreplayed" has restricted, it only records the
@@ -148,7 +148,11 @@ func printReplayReport(output io.Writer, flags *apiFlags, report *replay.Report)
 	for _, forwarding := range report.InferredForwardings {
 		forwardings.addRow(forwarding.Region, forwarding.Account, forwarding.Successor, forwarding.Amount, forwarding.DeficitAccount)
 	}
-	err := flags.printOutput(output, report, counts, problems, forwardings)
+	unproven := outputTable{{"REGION", "FORWARDED FROM", "TO", "AMOUNT", "BEFORE THE FREEZE"}}
+	for _, forwarding := range report.UnprovenForwardings {
+		unproven.addRow(forwarding.Region, forwarding.Account, forwarding.Successor, forwarding.Amount, forwarding.FreezeID)
+	}
+	err := flags.printOutput(output, report, counts, problems, forwardings, unproven)
 	if err == nil && len(report.Problems) > 0 {
 		err = fmt.Errorf("the replay is complete, except for the %d listed writes", len(report.Problems)-report.Counts[replay.UnpaidAdvance])
 		if count := report.Counts[replay.UnpaidAdvance]; count > 0 {
@@ -158,6 +162,10 @@ func printReplayReport(output io.Writer, flags *apiFlags, report *replay.Report)
 	if count := len(report.InferredForwardings); count > 0 {
 		err = errors.Join(err, fmt.Errorf("the replay has made the %d listed forwarding transfers past a freeze or closure, since confirmed debits lacked that money, "+
 			"which does not prevent the opening; if the record lacks a credit that had funded those debits, add its line and replay again, which reverses them", count))
+	}
+	if count := len(report.UnprovenForwardings); count > 0 {
+		err = errors.Join(err, fmt.Errorf("the replay has made the %d listed forwarding transfers from frozen accounts, since their credits precede the freeze, "+
+			"which does not prevent the opening; the freeze may have kept that money in the lost region, so check each, and transfer it back after the opening if it had", count))
 	}
 	return err
 }

@@ -15,6 +15,7 @@
 | The retry of a hold that the `replay` of d572b19 has reopened has the timestamp of the reopening. | Fixed at cluster version 5 for new replays, whose parts are marked as restatements. Fixed for the earlier ones too; see below. |
 | A lost forwarding transfer from before an account's last four closures is not repeated. One that no debit has spent follows a later freeze or closure of its own region, if the record lacks the earlier closure. | [Fixed](replay-forwards-between-writes.md): the replay reads the closures from the history. |
 | A lost forwarding transfer that no debit has spent follows another region's concurrent freeze or closure. | Inherent. `TestReplayOfAnUnspentCreditAfterAConcurrentFreeze` runs two histories with the same writes and answers, of which only one has forwarded. |
+| A credit is forwarded although a freeze or closure right after it had overtaken the forwarding. | [Open](replay-forwards-credit-that-own-freeze-kept.md). The replay lists the transfer if the account is still frozen. |
 | A replay that a second restore has summarized is `ambiguous`. | Fixed, unless the digest cannot prove it; see below. |
 
 **The reopened hold.** The reopening is a further completion, and a lookup by name returns the newest part. Giving that the first part's timestamp passed the ledger's and the replay's tests, but committed entries

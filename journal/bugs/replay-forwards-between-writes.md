@@ -13,7 +13,7 @@
 | replay-forwards-past-lifted-freeze | Money left a frozen account. | `TestReplayPassesNoFreezeThatWasLiftedInTheOutage` |
 | replay-forwards-later-credit-past-own-freeze | A repaired credit passed an earlier freeze. | `TestReplayForwardsNoRepairedCreditPastAnEarlierFreeze` |
 | replay-ignores-failed-forwarding, replay-skips-forwarding-after-stall | After a stall, the money reached the later successor, and the command exited with 0. | `TestReplayForwardsAfterAStallOfTheSuccessorsShard` |
-| [K6](k06-replay-is-not-exact.md), five closures | A debit stayed `unfunded`. | `TestReplayReadsEveryClosureFromTheHistory` |
+| [K6](k06-replay-is-not-exact.md), five closures | A debit stayed `unfunded`. | `TestReplayForwardsUnderTheFirstOfFiveClosures` |
 | A first run with a missing line, which was only a lead | Its transfers were final, so the complete record could no longer be replayed. | `TestSecondReplayReversesWhatTheFirstHasForwarded` |
 
 **Cause.** The shards forwarded whole shares on request, between the writes, under the state that the account table still had. That table lacks lifted freezes and all but four closures, and a share does not tell when its money arrived,

@@ -144,11 +144,14 @@ def check_recovery_commands(history: OperationHistory) -> None:
         for call in history.calls_by_label[label]:
             counts = call["response"].get("counts", {})
             require("replay_is_complete", bool(counts) and set(counts) <= {"applied", "recorded", "skipped", "other_region", "unanswered"}
-                    and call["status"] == int("unanswered" in counts or "inferred_forwardings" in call["response"]), counts,
+                    and call["status"] == int("unanswered" in counts or "inferred_forwardings" in call["response"] or "unproven_forwardings" in call["response"]), counts,
                     [problem for problem in call["response"].get("problems", []) if problem["outcome"] != "unanswered"], call["error"])
             require("replay_applies_once", ("applied" in counts) == (label == "replay"), label, counts)
             for inferred in call["response"].get("inferred_forwardings", []):
                 check_inferred_forwarding(history, inferred)
+            for unproven in call["response"].get("unproven_forwardings", []):
+                require("replay_is_complete", any((write["kind"], write["account"], write["id"]) == ("freezes", unproven["account_id"], unproven["freeze_id"])
+                                                  for write in history.confirmed), unproven)
     lists = [call["response"].get("inferred_forwardings", []) for label in ("replay", "second_replay") for call in history.calls_by_label[label]]
     require("replay_infers_once", all(listed == lists[0] for listed in lists), lists)
 

@@ -58,29 +58,13 @@ type closureSnapshot struct {
 	transfers  []replayedTransfer
 }
 
-// listLostHistories returns one for each closed region.
-func (r *replayer) listLostHistories() (histories []*lostHistory) {
-	var endTimestamp uint64
-	if len(r.answered) > 0 {
-		endTimestamp = r.answered[len(r.answered)-1].timestamp
-	}
-	for _, region := range r.regions {
-		periods := r.cluster.Regions[region].Restore.LostPeriods
-		for len(periods) > 1 && !slices.ContainsFunc(r.answered, func(write *Write) bool {
-			return periods[0].After < write.timestamp && write.timestamp <= periods[0].Until
-		}) {
-			periods = periods[1:]
-		}
-		if r.cluster.IsClosed(region) && len(periods) > 0 {
-			histories = append(histories, &lostHistory{region, r.cluster.Regions[region].Name, periods, endTimestamp, r.regions})
-		}
-	}
-	return histories
-}
-
 // fetchClosureSnapshot also includes the accounts of furtherIDs, unless no account is closed.
 func (r *replayer) fetchClosureSnapshot(furtherIDs []string) (*closureSnapshot, error) {
-	snapshot := &closureSnapshot{histories: r.listLostHistories(), accounts: map[string]*accountHistory{}}
+	histories, err := r.listLostHistories()
+	if err != nil {
+		return nil, err
+	}
+	snapshot := &closureSnapshot{histories: histories, accounts: map[string]*accountHistory{}}
 	pendingIDs, err := r.listChangedAccounts(snapshot.histories)
 	if err != nil || !r.hasClosures {
 		return snapshot, err

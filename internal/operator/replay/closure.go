@@ -14,13 +14,20 @@ import (
 
 func (p Problem) isUnfunded() bool { return p.Outcome == pb.ReplayOutcome_unfunded.String() }
 
-// forwardShares makes the missing transfers of the closed accounts, and sets r.inferredForwardings. The plan also covers the holds that
-// problems could not reserve again, which get no advance. It returns a problem for each transfer that has failed.
+// forwardShares makes the missing transfers of the closed accounts, and sets r.inferredForwardings and r.unprovenForwardings. The plan also covers
+// the holds that problems could not reserve again, which get no advance, nor does a debit while a region is fenced.
+// It returns a problem for each transfer that has failed.
 func (r *replayer) forwardShares(problems []Problem) (hasForwarded bool, failures []Problem, _ error) {
 	reservations := map[string]int64{}
 	for _, problem := range problems {
 		if problem.isUnfunded() {
 			reservations[problem.Account] = addAmounts(reservations[problem.Account], problem.message.GetHoldRemaining())
+		}
+	}
+	if r.cluster.HasFencedRegion() {
+		histories, lastDebits, isAnswered := r.indexAnswered()
+		for _, debit := range listUnfundedDebits(listParts(r.listUnfunded(problems)...), histories, lastDebits, isAnswered) {
+			reservations[debit.Account] = addAmounts(reservations[debit.Account], max(0, addAmounts(debit.spent, debit.released)))
 		}
 	}
 	snapshot, err := r.fetchClosureSnapshot(nil)
@@ -29,7 +36,7 @@ func (r *replayer) forwardShares(problems []Problem) (hasForwarded bool, failure
 	}
 	plan := planForwarding(snapshot, nil)
 	plan.coverDebits(reservations)
-	r.inferredForwardings = plan.listInferredForwardings()
+	r.inferredForwardings, r.unprovenForwardings = plan.listInferredForwardings(), plan.listUnprovenForwardings()
 	writes, err := r.createForwardingWrites(snapshot, plan.listMissingTransfers())
 	if err != nil {
 		return false, nil, err

@@ -46,7 +46,7 @@ func TestFlowLeavesOnlyTheDeficitOfAMinimumCut(t *testing.T) {
 // newLateClosureSnapshot has the given funds. Each account of successorIDs has a closure that us had applied, and one of eu for each further successor.
 func newLateClosureSnapshot(funds map[string]int64, successorIDs map[string][]string) *closureSnapshot {
 	periods := []config.LostPeriod{{AppliedUntil: 10, After: 10, Until: 100}}
-	snapshot := &closureSnapshot{histories: []*lostHistory{{0, "us", periods, 90, []int{0}}}, accounts: map[string]*accountHistory{}}
+	snapshot := &closureSnapshot{histories: []*lostHistory{{0, "us", periods, nil, 90, []int{0}}}, accounts: map[string]*accountHistory{}}
 	for accountID, amount := range funds {
 		account := &accountHistory{id: accountID, currency: "USD", funds: regionAmounts{amount}}
 		if amount > 0 {

@@ -59,6 +59,8 @@ type forwardingRoute struct {
 	// isPresent means that the closure holds now, without a freeze.
 	isPresent       bool
 	scheduledAmount int64
+	// scheduledTransfers make up scheduledAmount, in the order of cancellations.
+	scheduledTransfers []scheduledTransfer
 	// edges add to scheduledAmount, and cancellations subtract from it.
 	edges, cancellations []int
 }
@@ -181,6 +183,7 @@ func (p *forwardingPlan) addSchedule(schedule forwardingSchedule) {
 		p.addExcess(source, -transfer.amount)
 		p.addExcess(target, transfer.amount)
 		route.scheduledAmount = addAmounts(route.scheduledAmount, transfer.amount)
+		route.scheduledTransfers = append(route.scheduledTransfers, transfer)
 		rank := rankCancellation
 		if transfer.isUncertain {
 			rank = rankEarlierState

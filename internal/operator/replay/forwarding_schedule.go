@@ -35,7 +35,8 @@ type shareState struct {
 	account *accountHistory
 	history *lostHistory
 	start   uint64
-	states  []forwardingState
+	// states is indexed like history.periods.
+	states [][]forwardingState
 	// balance is negative while the credits so far do not cover the debits.
 	balance int64
 }
@@ -99,13 +100,13 @@ func (b *scheduleBuilder) createShares(pendingCredits map[string][]accountCredit
 	for _, accountID := range b.snapshot.accountIDs {
 		account := b.snapshot.accounts[accountID]
 		for _, history := range b.snapshot.histories {
-			share := &shareState{account, history, history.findStart(account), listStates(account.restrictions, history.hasApplied), account.funds[history.region]}
+			share := &shareState{account, history, history.findStart(account), history.listPeriodStates(account), account.funds[history.region]}
 			b.shares[shareKey{accountID, history.region}], shares = share, append(shares, share)
 			events = append(events, shareEvent{share, share.start, 0})
 			for _, period := range history.periods[1:] {
 				events = append(events, shareEvent{share, period.After, 0})
 			}
-			for _, state := range share.states[1:] {
+			for _, state := range share.states[0][1:] {
 				events = append(events, shareEvent{share, state.timestamp, 0})
 			}
 		}
@@ -123,6 +124,10 @@ func (b *scheduleBuilder) createShares(pendingCredits map[string][]accountCredit
 		b.shares[shareKey{transfer.payeeID, transfer.region}].addBalance(-transfer.amount)
 	}
 	return shares, events
+}
+
+func (s *shareState) findState(timestamp uint64) forwardingState {
+	return findState(s.states[s.history.findPeriodIndex(timestamp)], timestamp)
 }
 
 func (s *shareState) addBalance(amount int64) { s.balance = addAmounts(s.balance, amount) }
@@ -145,7 +150,7 @@ func (b *scheduleBuilder) creditShare(share *shareState, timestamp uint64, amoun
 
 // forwardShare returns the successor's share if it has credited that.
 func (b *scheduleBuilder) forwardShare(share *shareState, timestamp uint64) *shareState {
-	history, state := share.history, findState(share.states, timestamp)
+	history, state := share.history, share.findState(timestamp)
 	if share.balance <= 0 || state.closure == nil || state.isFrozen || !b.snapshot.hasSuccessor(share.account, state.closure) ||
 		timestamp < share.start || timestamp > max(share.start, history.endTimestamp) || !history.isLost(timestamp) {
 		return nil
@@ -158,7 +163,7 @@ func (b *scheduleBuilder) forwardShare(share *shareState, timestamp uint64) *sha
 	}
 	// A lost grant has funded the debits that another region still lacks money for, since those precede the closure.
 	for _, other := range b.snapshot.histories {
-		if debtor := b.shares[shareKey{share.account.id, other.region}]; debtor.balance < 0 && other.hasApplied(state.closure) {
+		if debtor := b.shares[shareKey{share.account.id, other.region}]; debtor.balance < 0 && other.hasApplied(state.closure, other.findPeriodIndex(timestamp)) {
 			amount := min(share.balance, -debtor.balance)
 			b.creditShare(debtor, timestamp, amount)
 			share.balance -= amount
@@ -179,7 +184,7 @@ func (b *scheduleBuilder) isLatestOfCycle(share *shareState, closure *restrictio
 		if successor == nil || successor == share || isVisited[successor] {
 			return successor == share
 		}
-		isVisited[successor], next = true, findState(successor.states, timestamp).closure
+		isVisited[successor], next = true, successor.findState(timestamp).closure
 		if next == nil || cmp.Or(cmp.Compare(next.timestamp, closure.timestamp), cmp.Compare(successor.account.id, share.account.id)) > 0 {
 			return false
 		}

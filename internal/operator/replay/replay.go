@@ -43,6 +43,8 @@ type Report struct {
 	Problems []Problem `json:"problems"`
 	// InferredForwardings include those of earlier runs. They need the operator's attention, but do not prevent the opening.
 	InferredForwardings []InferredForwarding `json:"inferred_forwardings,omitempty"`
+	// UnprovenForwardings are reported like InferredForwardings.
+	UnprovenForwardings []UnprovenForwarding `json:"unproven_forwardings,omitempty"`
 }
 
 // Problem is a write that is not known to be in effect.
@@ -68,11 +70,14 @@ type replayer struct {
 	holds                unclosedHolds
 	// otherRestrictions are the answered closures, freezes and unfreezes of the regions that are not replayed.
 	otherRestrictions []*Write
+	// unfinishedPeriods caches listUnfinishedPeriods by region.
+	unfinishedPeriods [config.MaxRegions][]config.LostPeriod
 	// hasClosures is set once a shard has reported a closed account.
 	hasClosures bool
-	// counts and inferredForwardings are those of the Report.
+	// counts, inferredForwardings and unprovenForwardings are those of the Report.
 	counts              map[string]int
 	inferredForwardings []InferredForwarding
+	unprovenForwardings []UnprovenForwarding
 }
 
 // Run replays the writes whose IDs the given regions own, in the order of their timestamps. A write may depend on one
@@ -118,6 +123,7 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 		return nil, err
 	}
 	report.Problems, report.InferredForwardings = append(report.Problems, problems...), r.inferredForwardings
+	report.UnprovenForwardings = r.unprovenForwardings
 	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Line, b.Line)) })
 	report.Problems = append(report.Problems, advances...)
 	for _, problem := range report.Problems {

@@ -38,8 +38,10 @@ func compareRestrictions(a, b *restriction) int {
 type lostHistory struct {
 	region int
 	name   string
-	// periods are the region's last lost period, and the earlier ones back to the first that has a write of the record.
+	// periods are the region's last lost period, and the earlier ones back to the first unfinished one that has a write of the record.
 	periods []config.LostPeriod
+	// earlierPeriodEnds has the timestamp of the last write in each of periods but the last. The region may have been down from then on.
+	earlierPeriodEnds []uint64
 	// endTimestamp is the last one of the replayed writes. The region may have been down from then on.
 	endTimestamp uint64
 	// closedRegions are all that are replayed.
@@ -49,15 +51,24 @@ type lostHistory struct {
 // getRestoreTimestamp returns a timestamp between those of the surviving postings and those of the replay.
 func (h *lostHistory) getRestoreTimestamp() uint64 { return h.periods[len(h.periods)-1].Until }
 
-// isReplayedTransfer reports whether a replay has made the forwarding transfer with number in its ID, and the region has decided no write
-// since. Another restore may have followed. Any other transfer has its own timestamp as its number.
+// isReplayedTransfer reports whether a replay has made the forwarding transfer with number in its ID, for one of h.periods or while the region
+// has decided no write since. Another restore may have followed. Any other transfer has its own timestamp as its number.
 func (h *lostHistory) isReplayedTransfer(number, timestamp uint64) bool {
+	for index, period := range h.periods[1:] {
+		if number != timestamp && h.periods[index].Until < number && number <= period.After {
+			return true
+		}
+	}
 	return number > h.getRestoreTimestamp() || number != timestamp && number > h.endTimestamp
 }
 
 func (h *lostHistory) isLost(timestamp uint64) bool {
-	return timestamp >= h.periods[len(h.periods)-1].After ||
-		slices.ContainsFunc(h.periods, func(period config.LostPeriod) bool { return period.After <= timestamp && timestamp <= period.Until })
+	for index, end := range h.earlierPeriodEnds {
+		if h.periods[index].After <= timestamp && timestamp <= end {
+			return true
+		}
+	}
+	return timestamp >= h.periods[len(h.periods)-1].After
 }
 
 // findStart returns the timestamp before which the region has lost no forwarding transfer of account. A posting survives with all earlier
@@ -72,10 +83,27 @@ func (h *lostHistory) findStart(account *accountHistory) uint64 {
 	return start
 }
 
-// hasApplied reports whether the region had applied next before its loss, as far as anything shows. Regions that were lost together had
+// findPeriodIndex returns the index of the last of h.periods that starts by timestamp, or 0.
+func (h *lostHistory) findPeriodIndex(timestamp uint64) int {
+	index := len(h.periods) - 1
+	for index > 0 && h.periods[index].After > timestamp {
+		index--
+	}
+	return index
+}
+
+// listPeriodStates returns a result of listStates for each of h.periods.
+func (h *lostHistory) listPeriodStates(account *accountHistory) (states [][]forwardingState) {
+	for index := range h.periods {
+		states = append(states, listStates(account.restrictions, func(next *restriction) bool { return h.hasApplied(next, index) }))
+	}
+	return states
+}
+
+// hasApplied reports whether the region had applied next before the loss of periodIndex, as far as anything shows. Regions that were lost together had
 // replicated to each other, unless an answer denies it. Another region would have the lost writes if it had been connected.
-func (h *lostHistory) hasApplied(next *restriction) bool {
-	return next.region == h.region || next.timestamp <= h.periods[0].AppliedUntil || slices.Contains(next.progress.GetApplied(), h.name) ||
+func (h *lostHistory) hasApplied(next *restriction, periodIndex int) bool {
+	return next.region == h.region || next.timestamp <= h.periods[periodIndex].AppliedUntil || slices.Contains(next.progress.GetApplied(), h.name) ||
 		slices.Contains(h.closedRegions, next.region) && !slices.Contains(next.progress.GetPending(), h.name)
 }
 

@@ -56,7 +56,7 @@ func init() {
 		{"replay_plans_no_inflow", "", []substitution{{"operator/replay/returning_amount.go", "max(0, inflows[debit.Account])", "0"}}},
 	}
 	linkBugs["TestReplayForwardsAllCreditsBeforeALostRestriction"] = []plantedBug{
-		{"replayed_freeze_precedes_forwarding", "", []substitution{{schedule, "findState(share.states, timestamp)", "findState(share.states, endOfTime)"}}},
+		{"replayed_freeze_precedes_forwarding", "", []substitution{{schedule, "share.findState(timestamp)", "share.findState(endOfTime)"}}},
 	}
 	linkBugs["TestReplayPassesNoRestrictionThatItsRegionHadApplied"] = []plantedBug{
 		{"replay_passes_applied_freeze", "", []substitution{{restriction, "case next.isFreeze && len(lifting) == 0, ", "case "}}},
