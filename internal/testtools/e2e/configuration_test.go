@@ -64,9 +64,9 @@ func TestConfigurationChangesOnBothSidesOfAPartitionMerge(t *testing.T) {
 	runCLI("cluster replace eu-1 eu-4", "--data-dir", directory)
 	// The addresses in the configuration would reach eu, so this operator's are those of the stopped eu-1.
 	var unreachable []client.NodeEndpoint
-	for _, node := range endpoints.Regions["eu"].Nodes {
+	for _, name := range []string{"eu-1", "eu-2", "eu-3", "eu-4", "eu-witness"} {
 		unreachable = append(unreachable, endpoints.Regions["eu"].Nodes[0])
-		unreachable[len(unreachable)-1].Name = node.Name
+		unreachable[len(unreachable)-1].Name = name
 	}
 	usEndpoints.Regions["eu"] = client.RegionEndpoints{Nodes: unreachable}
 	require.NoError(t, usEndpoints.Save(usPath))
