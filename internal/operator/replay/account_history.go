@@ -191,7 +191,10 @@ func newHistoryReader(r *replayer) *historyReader {
 func (h *historyReader) getTimestamp(key writeKey, event *pb.AccountEvent) uint64 {
 	timestamp := cmp.Or(event.DueTimestamp, event.Timestamp)
 	if line := h.firstLines[key]; line != nil && line.timestamp != 0 {
-		return min(timestamp, line.timestamp)
+		if line.message.GetAnswer().GetTimestamp() == 0 { // That of a consistency token is an upper bound.
+			return min(timestamp, line.timestamp)
+		}
+		return line.timestamp // Without a majority of the regions, the clock can lag, so that of a replay can be earlier.
 	}
 	return timestamp
 }
@@ -262,7 +265,7 @@ func (h *historyReader) addRestriction(account *accountHistory, page *pb.ClosedA
 		}
 		next := &restriction{id: event.Id, timestamp: h.getTimestamp(lineKey, event)}
 		next.region, _ = h.cluster.FindRegion(event.Region)
-		if next.isReposted = next.timestamp < event.Timestamp; h.firstLines[key] != nil {
+		if next.isReposted = next.timestamp != event.Timestamp; h.firstLines[key] != nil {
 			next.progress = h.firstLines[key].message.Answer.GetRegions()
 		}
 		h.restrictions[key], account.restrictions = next, append(account.restrictions, next)

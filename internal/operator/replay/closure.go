@@ -24,18 +24,19 @@ func (r *replayer) forwardShares(problems []Problem) (hasForwarded bool, failure
 			reservations[problem.Account] = addAmounts(reservations[problem.Account], problem.message.GetHoldRemaining())
 		}
 	}
-	if r.cluster.HasFencedRegion() {
-		histories, lastDebits, isAnswered := r.indexAnswered()
-		for _, debit := range listUnfundedDebits(listParts(r.listUnfunded(problems)...), histories, lastDebits, isAnswered) {
-			reservations[debit.Account] = addAmounts(reservations[debit.Account], max(0, addAmounts(debit.spent, debit.released)))
-		}
-	}
 	snapshot, err := r.fetchClosureSnapshot(nil)
 	if err != nil {
 		return false, nil, err
 	}
 	plan := planForwarding(snapshot, nil)
 	plan.coverDebits(reservations)
+	if r.cluster.HasFencedRegion() {
+		histories, lastDebits, isAnswered := r.indexAnswered()
+		// In timestamp order, since an earlier debit can fund a later one.
+		for _, debit := range listUnfundedDebits(listParts(r.listUnfunded(problems)...), histories, lastDebits, isAnswered) {
+			plan.coverDebits(map[string]int64{debit.Account: max(0, addAmounts(debit.spent, debit.released))})
+		}
+	}
 	r.inferredForwardings, r.unprovenForwardings = plan.listInferredForwardings(), plan.listUnprovenForwardings()
 	writes, err := r.createForwardingWrites(snapshot, plan.listMissingTransfers())
 	if err != nil {

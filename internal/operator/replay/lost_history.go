@@ -75,8 +75,11 @@ func (r *replayer) listUnfinishedPeriods(region int) ([]config.LostPeriod, error
 // findOpenTimestamp returns that of the first recorded write after period by a region that was lost in it, or endOfTime. A closed region
 // decides no write, so the opening precedes it.
 func (r *replayer) findOpenTimestamp(period config.LostPeriod) uint64 {
+	isSeen := map[writeKey]bool{}
 	for _, write := range r.answered {
-		if write.timestamp > period.Until && !write.isLookedUp && slices.ContainsFunc(r.cluster.Regions[write.region].Restore.LostPeriods, func(other config.LostPeriod) bool {
+		isRetry := isSeen[write.getKey()] // The answer to a retry can have the timestamp of a replay, which precedes the opening.
+		isSeen[write.getKey()] = true
+		if write.timestamp > period.Until && !write.isLookedUp && !isRetry && slices.ContainsFunc(r.cluster.Regions[write.region].Restore.LostPeriods, func(other config.LostPeriod) bool {
 			return other.After < period.Until && period.After < other.Until && other.Until < write.timestamp
 		}) {
 			return write.timestamp

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/operator/backup"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // restoreUSAndFenceEU returns the amounts before the loss. It waits for replayDelay, while the clock of us continues from source.
@@ -43,11 +42,7 @@ func TestSecondRestoreAfterARetryOfAReplayedWrite(t *testing.T) {
 				require.Empty(t, h.replayRecord().Problems)
 				h.openRegions()
 				h.runFor(3 * time.Second)
-				if actual := h.readAllAmounts(); hasRetry {
-					knownbugs.ExpectFailure(t, "retry-hides-unfinished-replay", func(t require.TestingT) { require.Equal(t, expected, actual) })
-				} else {
-					require.Equal(t, expected, actual)
-				}
+				require.Equal(t, expected, h.readAllAmounts())
 			})
 		})
 	}
@@ -64,11 +59,8 @@ func TestReplayFundsAChainOfDebitsWhileARegionIsFenced(t *testing.T) {
 		h.confirmWrite("withdraw", shopID, "us.cash", "amount: 50")
 		h.confirmClosure(closedID, "us.closure", shopID)
 		expected := h.restoreUSAndFenceEU(source, 10*time.Second)
-		problems, actual := h.replayRecord().Problems, h.readAllAmounts()
-		knownbugs.ExpectFailure(t, "fenced-replay-funds-later-debit-first", func(t require.TestingT) {
-			require.Empty(t, problems)
-			require.Equal(t, expected, actual)
-		})
+		require.Empty(t, h.replayRecord().Problems)
+		require.Equal(t, expected, h.readAllAmounts())
 	})
 }
 
@@ -88,11 +80,7 @@ func TestReplayWithALaggingClockForwardsUnderTheEarlierClosure(t *testing.T) {
 				h.confirmWrite("unfreeze_account", closedID, "us.unfreeze", `freeze_id: "us.freeze"`)
 				expected := h.restoreUSAndFenceEU(source, replayDelay)
 				require.Empty(t, h.replayRecord().Problems)
-				if actual := h.readAllAmounts(); replayDelay < idleDuration {
-					knownbugs.ExpectFailure(t, "lagging-clock-misleads-replay", func(t require.TestingT) { require.Equal(t, expected, actual) })
-				} else {
-					require.Equal(t, expected, actual)
-				}
+				require.Equal(t, expected, h.readAllAmounts())
 			})
 		})
 	}
