@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // restoreUSAndFenceEU returns the amounts before the loss. It waits for replayDelay, while the clock of us continues from source.
@@ -84,4 +85,24 @@ func TestReplayWithALaggingClockForwardsUnderTheEarlierClosure(t *testing.T) {
 			})
 		})
 	}
+}
+
+// In this history, a confirmed withdrawal spends money that a closed account has forwarded.
+func TestReplayOfRandomClosuresWhileARegionIsFenced(t *testing.T) {
+	t.Parallel()
+	h := &closureHistory{successorIDs: map[string][]string{}, jointLoss: &jointLoss{
+		restoreRun: restoreRun{newSimulation(Options{Seed: 32}), t}, balances: map[string]int64{}, held: map[string]int64{}, frozenCounts: map[string]int{},
+	}}
+	h.lost, h.payingRegions, h.restrictingRegions = []int{regionUS}, []int{regionUS}, []int{regionUS}
+	require.NoError(t, h.catchFailure(func() {
+		h.startTwoRegions(3, rightsInUS)
+		h.runSteps(6, func() {})
+		h.runFor(2 * time.Second)
+		source := h.takeBackup()
+		h.runSteps(24, func() {})
+		h.finishSteps()
+		h.restoreUSAndFenceEU(source, 10*time.Second)
+		problems := h.replayRecord().Problems
+		knownbugs.ExpectFailure(t, "fenced-replay-leaves-debit-unfunded", func(t require.TestingT) { require.Empty(t, problems) })
+	}))
 }
