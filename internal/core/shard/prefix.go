@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -256,19 +257,20 @@ func (l *Leader) findOriginal(search *wire.Request) (view originalView, missErr 
 	}
 	if view.hasFinalOriginal(search) {
 		view.unknownRegions = nil
+	} else if view.original.GetHold() != nil { // No copy precedes it, so only a write without match_any_region under the searched ID can.
+		view.unknownRegions = slices.DeleteFunc(view.unknownRegions, func(region int) bool { return region != l.turn.GetPrefixRegion(search.PaymentId) })
 	}
 	return view, missErr
 }
 
-// askOwners completes view with lookups under its unknown prefixes, or under all if it has no original, and calls done with the original.
+// askOwners completes view with lookups under its unknown prefixes, and then under all if it has no original, and calls done with the original.
 // Without one, it passes a refusal or NOT_FOUND.
 //
 // The outcome of a follow-up is final, so its search needs every answer, and fails if one is missing. A client's lookup takes the first original.
 func (l *Leader) askOwners(operation *call.Operation, search *wire.Request, view originalView, done func(response *wire.Response)) {
 	l.turn.Counters["prefix_searches"]++
 	regions, regionCount := view.unknownRegions, len(l.turn.Cluster.ListCommittedRegions())
-	if view.original == nil {
-		regions = nil
+	if view.original == nil && len(regions) == 0 {
 		for region := range regionCount {
 			regions = append(regions, region)
 		}
@@ -297,6 +299,10 @@ func (l *Leader) askOwners(operation *call.Operation, search *wire.Request, view
 				other = response
 			}
 			if remainingCount > 0 {
+				return
+			}
+			if failure == nil && !mayHaveClosedHold && view.original == nil && len(regions) < regionCount {
+				l.askOwners(operation, search, originalView{}, done)
 				return
 			}
 			if failure == nil && mayHaveClosedHold && view.original.GetHold() == nil {

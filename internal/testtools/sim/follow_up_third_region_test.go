@@ -4,10 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func TestFollowUpInOneRegionsStoreOutageNeedsNoThirdRegion(t *testing.T) {
@@ -22,14 +19,7 @@ func TestFollowUpInOneRegionsStoreOutageNeedsNoThirdRegion(t *testing.T) {
 			f.archiveHistory()
 			f.startOutage(storeDown, region)
 			f.changeIsolationOfEU(1)
-			result := f.executeMessage(region, f.formatCapture())
-			knownbugs.ExpectFailure(t, "follow-up-needs-third-region-in-store-outage", func(t require.TestingT) {
-				require.Equal(t, "us.bill", result.GetWrite().GetId(), "%v", result)
-			})
-			f.changeIsolationOfEU(-1)
-			if result.GetWrite() == nil {
-				f.requireAnswer(region, f.formatCapture(), "us.bill")
-			}
+			f.requireAnswer(region, f.formatCapture(), "us.bill")
 		})
 	}
 }
