@@ -36,6 +36,7 @@ func archiveWithoutForeignKeys(t *testing.T) *ArchivingCluster {
 func requireMatchesOfEU(c *ArchivingCluster) {
 	for _, name := range []string{"rrn-0", "rrn-2099"} {
 		result := c.RequireResult(newRepeat(name))
+		require.NotZero(c.T, result.Timestamp)
 		require.Equal(c.T, ledger.Result{Outcome: ledger.Matched, MatchedRegion: EU, Timestamp: result.Timestamp}, result)
 	}
 	result := c.RequireResult(newRepeat("new"))
