@@ -67,7 +67,12 @@ func (n *node) reconnect(ctx context.Context, timeout time.Duration) {
 		if err != nil {
 			return
 		}
-		if err = n.probeChannel(ctx, next, probeTimeout); err == nil && n.commitReconnect(ctx, timeout) {
+		if err = n.probeChannel(ctx, next, probeTimeout); err == nil && n.isNotServing.Load() {
+			// The answer may be from the same node. If that serves again, its answer on the first channel ends ctx, and its calls continue.
+			n.requestProbe()
+			timing.WaitFor(ctx, timeout)
+		}
+		if err == nil && n.commitReconnect(ctx, timeout) {
 			n.abandonWork(n.silent)
 			n.connection.replaceChannel(next)
 			return

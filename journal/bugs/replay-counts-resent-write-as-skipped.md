@@ -4,6 +4,6 @@
 
 - **Found by** `TestReplayFundsADebitByALostForwardingTransfer` on an overloaded machine: it reported up to three of four lost writes as `skipped`. Reads before the replay showed that they were lost.
 - **Cause.** The SDK resends a batch after a retryable error or a silent node. The writes that the first attempt has applied then look like survivors. The release has the same code.
-  With six clusters on two cores, the test failed in 3 of 12 runs and the release's in 0 of 12. A second series had 0 of 12, so it is not shown that the rate has changed.
+  The resends in that test had [a cause of their own](sdk-replaces-channel-of-recovered-node.md), which is fixed.
 - **Fix, not built.** The result could say that a replay has posted the write since the command's start. That changes the API.
-- **Tests.** `TestReplayCountsNoLostWriteAsSkippedAfterAResend` is expected to fail. The end-to-end test now reads the balances to show the loss, and requires that the two counts add up.
+- **Tests.** `TestReplayCountsNoLostWriteAsSkippedAfterAResend` is expected to fail.

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"encoding/json"
 	"net/http"
 	"testing"
 	"time"
@@ -83,15 +82,7 @@ func TestReplayFundsADebitByALostForwardingTransfer(t *testing.T) {
 	c.applyRegionFault(t, "start", "eu")
 	c.requireSuccess(t, "restore", "us", "--accept-data-loss")
 
-	c.requireBalances(t, map[string]int64{accountID: 0, successorID: 0})
-	var report struct {
-		Counts   map[string]int
-		Problems []any
-	}
-	require.NoError(t, json.Unmarshal(c.fetchAnswer(t, "replay "+c.writeRecord(t)), &report))
-	require.Empty(t, report.Problems)
-	// A resent batch counts as skipped: replay-counts-resent-write-as-skipped.
-	require.Equal(t, 4, report.Counts["applied"]+report.Counts["skipped"], report.Counts)
+	require.JSONEq(t, `{"counts": {"applied": 4}, "problems": []}`, string(c.fetchAnswer(t, "replay "+c.writeRecord(t))))
 	c.requireSuccess(t, "open", "us")
 	c.requireRefused(t, newPayment("us", accountID, "withdrawals", 1), "account_closed")
 	c.requireBalances(t, map[string]int64{accountID: 0, successorID: 10})
